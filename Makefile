@@ -33,7 +33,7 @@ setup: .venv/installed .venv/js/installed .venv/devpi/installed .venv/poetry/ins
 	.venv/samples/installed .venv/projects/installed .venv/maven-repo/installed .venv/bundler/installed \
 	.venv/old-mvn/installed .venv/older-js/installed .venv/pdm/installed $(PROGRAMS) $(CONDA_PROGRAMS)
 
-.venv/installed: pyproject.toml requirements/dev.txt $(wildcard src/keelmirror/*.c src/keelmirror/*/*.c)
+.venv/installed: pyproject.toml requirements/dev.txt $(wildcard src/keelmirror/*.[ch] src/keelmirror/*/*.[ch])
 	test -x $(BIN)/uv || { $(PYTHON) -m venv .venv && $(BIN)/pip install --quiet $(UV); }
 	$(BIN)/uv pip install --quiet --python .venv --compile-bytecode -r requirements/dev.txt
 	$(BIN)/uv pip install --quiet --python .venv --no-deps --no-build-isolation \
@@ -150,14 +150,13 @@ fuzz: .venv/installed
 	$(CC) -shared -fPIC -g -O1 -fsanitize=address,undefined -fno-sanitize-recover=all \
 		-I$$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("include"))') \
 		src/keelmirror/gate/_loop.c -o .venv/fuzz/keelmirror/gate/_loop.*.so
-	$(CC) -shared -fPIC -g -O1 -fsanitize=address,undefined -fno-sanitize-recover=all \
-		-I$$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("include"))') \
-		src/keelmirror/install/trees/_stamps.c -o .venv/fuzz/keelmirror/install/trees/_stamps.*.so
+	$(CC) -shared -fPIC -g -O1 -fsanitize=address,undefined -fno-sanitize=nonnull-attribute -fno-sanitize-recover=all \
+		src/keelmirror/gate/_restart.c -o .venv/fuzz/keelmirror/gate/_restart.*.so
 	SEED=$(SEED) $(SANITIZED) -m pytest -q tests/install/test_stamps.py
 	$(SANITIZED) -c 'from keelmirror.gate import _loop; assert "/fuzz/" in _loop.__file__'
-	SEED=$(SEED) ROUNDS=$(or $(ROUNDS),50000) $(SANITIZED) -m pytest -q tests/gate/test_loop.py -k built
+	SEED=$(SEED) ROUNDS=$(or $(ROUNDS),50000) $(SANITIZED) -m pytest -q tests/gate/test_loop.py tests/gate/test_table.py -k 'not plain'
 	$(SANITIZED) -c 'from keelmirror import native; assert "/fuzz/" in native.BUILT.__file__'
-	$(SANITIZED) -m pytest -q $(patsubst %,tests/store/test_%.py,store tarballs hostile_archives)
+	$(SANITIZED) -m pytest -q $(patsubst %,tests/store/test_%.py,store packed spares hostile_archives)
 	$(SANITIZED) -m tests.store.fuzz $(if $(SEED),--seed $(SEED)) $(if $(ROUNDS),--rounds $(ROUNDS))
 
 spec:

@@ -1,5 +1,6 @@
 """The commands and their options."""
 
+import math
 import shutil
 import sys
 import tempfile
@@ -18,7 +19,7 @@ from bench.generate import traffic
 from bench.generate.ramp import ramp
 from bench.generate.shapes import NAMED, Shape
 from bench.history import Run, Setup
-from bench.judge import promises
+from bench.judge import phases, promises
 from bench.judge.merge import Outside, merge
 from bench.judge.plot import plot
 from bench.judge.promises import Judge, Violation
@@ -30,6 +31,7 @@ from bench.replay.machine import Job, Machine
 from bench.replay.network import Network, address, regions
 from bench.replay.processes import guard, leave_working_folder
 from bench.replay.run import AGENTS_SHARE, Options, Runner, stop_all
+from bench.simulator.commands import simulate
 from bench.targets.commands import target
 from bench.workload import REGIONS, Workload, read_json, read_lines, write_json
 from keelmirror.errors import KeelError
@@ -91,6 +93,7 @@ def bench() -> None:
 
 bench.add_command(compare)
 bench.add_command(target)
+bench.add_command(simulate)
 
 
 @bench.command()
@@ -128,6 +131,15 @@ def ramp_command(folder: Path, out: Path, factors: tuple[float, ...], seconds: f
 def plot_command(folder: Path, run: Path, picture: Path) -> None:
     """Draw a run's load and waits over time."""
     plot(Workload(folder), Run(run), run / "report.json", picture)
+
+
+@bench.command("phases")
+@click.argument("parts", metavar="FOLDER...", type=PATH, nargs=-1, required=True)
+@click.option("--period", type=(float, float), multiple=True, help="From and to, in seconds.")
+def phases_command(parts: tuple[Path, ...], period: tuple[tuple[float, float], ...]) -> None:
+    """Say where the time went, by the machines' records anywhere under the folders."""
+    for line in phases.describe(list(parts), period or [(0, math.inf)]):
+        click.echo(line)
 
 
 def _verdict(violations: list[Violation], late: str = "") -> None:

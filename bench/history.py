@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from hashlib import sha256
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -12,6 +12,26 @@ from bench.workload import Fault, Role, read_json, read_lines
 WriteOutcome = Literal["saved", "rejected", "unknown"]
 InstallOutcome = Literal["ok", "revoked", "stale", "unlisted", "unavailable", "error"]
 FaultOutcome = Literal["applied", "missed"]
+PHASES = "choose", "connect", "first byte", "download", "signed time", "verdict"
+
+
+class Phase(NamedTuple):
+    """In milliseconds."""
+
+    wall: float
+    cpu: float
+    cpu_wait: float
+
+
+class Trace(msgspec.Struct, array_like=True, gc=False):
+    """Where the time of a cold install went."""
+
+    phases: list[Phase]  # one for each of PHASES
+    disk: float  # milliseconds for which saving the beat waited
+    files: int
+    received: int  # bytes
+    mirror: str  # the URL that sent most of them
+    dials: int
 
 
 class Line(msgspec.Struct, omit_defaults=True, gc=False):
@@ -31,6 +51,7 @@ class Line(msgspec.Struct, omit_defaults=True, gc=False):
     metadata_bytes: int | None = None  # of a cold install
     detail: str | None = None
     traceback: str | None = None  # of an error
+    trace: Trace | None = None  # of a cold install that succeeded
 
 
 class Served(msgspec.Struct, tag=True):

@@ -15,6 +15,8 @@ import click
 
 from bench.trees import KEEL, differences, fresh_installs, fresh_machine, output_of, snapshot
 from keelmirror.ecosystems.documents import yaml_documents
+from keelmirror.install.trees.npm.project import INSTALL_SCRIPTS
+from keelmirror.toolchains.npm.scan.project import settings
 
 _UNUSED = ("prunedAt", "registries")
 
@@ -68,7 +70,7 @@ def compare_trees(
 
     def faults_of(said: str) -> list[str]:
         faults = differences(expected, found := snapshot(project, normalize))
-        if f"`{' '.join(clean)}" in said and not re.search(
+        if f"running `{' '.join(clean)}" in said and not re.search(
             "(install scripts|registry packages?), so", said
         ):
             faults.append(f"it was left to the installer: {said.splitlines()[0]}")
@@ -77,7 +79,7 @@ def compare_trees(
         keel = [*KEEL, "install", "--no-agent", *options]
         for name, command in (("keel again", keel), (again[0], [*again, *own])):
             before = _inodes(project)
-            if command is keel and "so running `" in said:
+            if command is keel and "so running " in said:
                 before = _left_alone(before, Path(env["KEEL_HOME"]))
             said = run(*command)
             replaced = sorted(before.items() - _inodes(project).items())
@@ -103,26 +105,32 @@ def _inodes(project: Path) -> dict[str, int]:
 
 
 def _left_alone(inodes: Mapping[str, int], home: Path) -> dict[str, int]:
-    """Of the packages that the installer has not added or changed since keel's last receipt."""
+    """Of the packages that have no install script, and are unchanged since keel's last receipt."""
     laid = max(it.stat().st_ctime_ns for it in (home / "trees").iterdir())
 
     def is_changed(path: str) -> bool:
         unit = re.match(r".*?/node_modules/(\.pnpm/|@[^/]+/)?[^/]+", path)
-        return bool(unit and any(it.lstat().st_ctime_ns > laid for it in Path(unit[0]).rglob("*")))
+        files = [*Path(unit[0]).rglob("*")] if unit else []
+        return any(it.lstat().st_ctime_ns > laid or _is_to_build(it) for it in files)
 
     return {path: inode for path, inode in inodes.items() if not is_changed(path)}
 
 
+def _is_to_build(file: Path) -> bool:
+    scripts = settings(file).get("scripts") if file.name == "package.json" else None
+    return file.name == "binding.gyp" or any(it in (scripts or ()) for it in INSTALL_SCRIPTS)
+
+
 def environment(env: Mapping[str, str], work: Path, registry: str) -> dict[str, str]:
     """The installers ask this registry alone, and keep what they store in the folder."""
-    settings = {"registry": registry, "update_notifier": "false"}
+    shared = {"registry": registry, "update_notifier": "false"}
     own = {"audit": "false", "fund": "false", "manage_package_manager_versions": "false"}  # pnpm 10
     newer = {"pm_on_fail": "ignore", "trust_lockfile": "true"}
     newer["verify_deps_before_run"] = "false"  # or pnpm would run after keel, and mend its tree
     return {
         **{name: it for name, it in env.items() if not name.startswith("XDG_")},
-        **{f"npm_config_{name}": it for name, it in (settings | own).items()},
-        **{f"pnpm_config_{name}": it for name, it in (settings | newer).items()},
+        **{f"npm_config_{name}": it for name, it in (shared | own).items()},
+        **{f"pnpm_config_{name}": it for name, it in (shared | newer).items()},
         "HOME": str(work / "user"),
     }
 

@@ -82,6 +82,17 @@ class MachineUsage(msgspec.Struct, tag=True):
     cpu_shares: list[float]
 
 
+class MachineSecond(msgspec.Struct, tag=True):
+    """What a machine did in the second or so before `at`."""
+
+    machine: str
+    at: float
+    shares: dict[str, float]  # of its cores' time
+    cores: list[float]  # each one's busy share
+    sent: int  # bytes a second, on its busiest interface
+    nodes: dict[str, float]  # the cores that each of its nodes used
+
+
 class Routed(msgspec.Struct, tag=True):
     """The packets between simulated regions."""
 
@@ -105,7 +116,7 @@ class Imported(msgspec.Struct, tag=True):
     seconds: float
 
 
-Usage = NodeUsage | LoadUsage | MachineUsage | Routed
+Usage = NodeUsage | LoadUsage | MachineUsage | MachineSecond | Routed
 Note = Began | Led | Stalled | Usage | Probed | Imported | Heard | RealInstall | Served | Final
 
 

@@ -40,7 +40,7 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     clients: Annotated[int, msgspec.Meta(ge=1)]
     mirrors: Annotated[int, msgspec.Meta(ge=1)]
     slow_links: tuple[Link, ...] = ()
-    mirror_sync_seconds: Seconds = 0  # that each `os.fsync` of a mirror takes longer, in the load
+    mirror_sync_seconds: Seconds = 0  # that each sync of a mirror takes longer, in the load
     one_address: bool = False  # each client knows only one mirror
     extra_mirrors: Count = 0  # in region 0, numbered after the others
 

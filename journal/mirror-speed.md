@@ -152,3 +152,17 @@ The variants below ran as mirrors of one cluster, asked in turn, on a machine so
 
 The small sizes had bounded the memory of slow readers. So large writes end once 32 readers are being waited for, and only 64 connections get the larger buffer.
 Sealing records with the OpenSSL inside `cryptography` was again not tried. It would take the cipher out of the machine's own OpenSSL and its policy.
+
+## What stands between 22 and 30 installs a second
+
+`target core` gave 22.4 installs a second (20.5 to 22.5) and 42 ms for each, beside other work, with the machine's OpenSSL 3.0 and its P-384. That was twice nginx's rate.
+
+| By `perf` | | By `py-spy` | |
+|---|---|---|---|
+| Kernel: clearing and filling the socket's pages, and loopback's delivery | 35% | Encrypting | 30% |
+| libcrypto and libssl | 28% | Writing to the socket | 23% |
+| The interpreter | 23% | The handshake | 9% |
+| libc, mostly copies | 11% | The next largest line | 4% |
+
+The kernel and the cipher alone are 26 ms, or 38 installs a second. The goal of 30 allows 7 ms for all else, which takes 16 now, in lines of which none has 2% but the loop itself.
+So it needs the whole answer built in C, with a TLS layer of our own. That is not built.

@@ -1,5 +1,7 @@
 # The start of an install
 
+[The first request](the-first-request.md) has what came later.
+
 A cold install sent its first request for files only after all its imports and two plans. By `-X importtime` (the least of nine) and CPU clocks, for 1,213 npm packages or 155 wheels:
 
 | Step | Milliseconds |

@@ -9,7 +9,6 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from traceback import format_exception
@@ -18,6 +17,8 @@ import msgspec
 import tomli_w
 
 from bench.client.store import HashingReceiver
+from bench.client.tracing import Mark, Tracer, mark
+from bench.history import Trace
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.client.client import Client
 from keelmirror.client.selection.early import connect_for_install
@@ -61,6 +62,8 @@ class Result:
     cpu: float = 0  # of its process, if it had its own
     cpu_wait: float = 0  # seconds for which that had work and no core
     inspected: object = None
+    last_mark: Mark | None = None  # at the verdict
+    trace: Trace | None = None
 
     @classmethod
     def of_error(cls, began: float, error: Exception) -> "Result":
@@ -82,12 +85,6 @@ def write_config(config: ClientConfig, path: Path) -> Path:
     return path
 
 
-def _cpu_wait() -> float:
-    with suppress(OSError):  # a kernel may not count it
-        return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
-    return 0
-
-
 async def install(
     client: Client, home: Path, targets: Sequence[Target], reading: float = 0
 ) -> Result:
@@ -106,8 +103,8 @@ async def install(
         result.version, result.dated = head.version, head.dated / 1000
     except Refused as refused:
         result.version, result.refusals = refused.version, refused.refusals
-    result.ended, result.metadata_bytes = time.time(), client.metadata_bytes
-    result.cpu_wait = _cpu_wait()
+    result.last_mark = mark()
+    result.ended, result.metadata_bytes = result.last_mark.wall, client.metadata_bytes
     receiver.save()
     result.digests = [] if result.refusals else receiver.digests()
     result.own_cpu = receiver.cpu
@@ -129,8 +126,9 @@ def run(command: Command) -> Result:
         command.prepare()
     gc.disable()
     tune_process()
+    tracer = Tracer()
     time.sleep(max(0, command.at - time.time()))
-    began, cpu, waited = time.time(), time.process_time(), _cpu_wait()
+    began = mark()
     try:
         if command.connects_early:
             connect_for_install(is_fresh=not (command.home / "store").exists())
@@ -139,7 +137,9 @@ def run(command: Command) -> Result:
                 thread.join(READING_SECONDS)
         result = run_with_client(work, command.timeout)
     except Exception as error:
-        result = Result.of_error(began, error)
-    result.began, result.cpu = began, time.process_time() - cpu
-    result.cpu_wait = max(0, result.cpu_wait - waited)
+        result = Result.of_error(began.wall, error)
+    result.began, result.cpu = began.wall, time.process_time() - began.cpu
+    if ended := result.last_mark:
+        result.cpu_wait = ended.cpu_wait - began.cpu_wait
+        result.trace = tracer.trace(began, ended, len(command.targets))
     return result

@@ -139,16 +139,16 @@ def _outwait_start(cluster: Any) -> None:
 
 def _revoke_both_ways(cluster: Any, chosen: list[File], rewrite: bool) -> None:
     by_digest, by_version = chosen[: len(chosen) // 2], chosen[len(chosen) // 2 :]
-    _revoke(
+    time_revocation(
         cluster, "digests revoked", by_digest, (f"sha256:{f.digest().hex()}" for f in by_digest)
     )
     versions = [str(target_of(file).release) for file in by_version]
-    _revoke(cluster, "versions revoked", by_version, versions)
+    time_revocation(cluster, "versions revoked", by_version, versions)
     if rewrite:
         _time_rewriting(cluster, chosen)
-    _revoke(cluster, "versions revoked again", by_version, versions)
+    time_revocation(cluster, "versions revoked again", by_version, versions)
     others = Random(len(versions)).sample(_FILES, len(versions))
-    _revoke(
+    time_revocation(
         cluster, "versions previewed", [], (str(target_of(f).release) for f in others), "--dry-run"
     )
 
@@ -219,7 +219,7 @@ def _settle(cluster: Any) -> None:
         eventually(lambda n=name: authority.status(cluster, n).get("version", 0) >= version, 600)
 
 
-def _revoke(
+def time_revocation(
     cluster: Any, kind: str, files: list[File], targets: Iterable[str], *options: str
 ) -> None:
     (listed := cluster.base / "targets.txt").write_text("\n".join(targets := list(targets)))
@@ -265,7 +265,9 @@ def peak_memory(cluster: Any) -> Iterator[list[int]]:
     families, samples, stop = list(cluster.local.running().values()), [0], False
 
     def anonymous(pid: int) -> int:
-        return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0])
+        with suppress(OSError, IndexError):  # an audit's process ends
+            return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0])
+        return 0
 
     def watch() -> None:
         while not stop:

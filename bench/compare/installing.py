@@ -32,6 +32,7 @@ from keelmirror.errors import KeelError
 from tests.support.tools import VENV, js_path
 
 DOWNLOADS = 4  # projects at a time
+WORKERS = 4  # of nginx, and of the mirror
 Results = dict[tuple[str, str], Sequence[Times]]  # by installer and way, round by round
 
 
@@ -85,7 +86,7 @@ class Comparison:
         )
         env = {"PATH": js_path(folder / "bin", "pnpm"), "UV_PYTHON": sys.executable}
         (folder / "bin/uv").symlink_to(VENV / "bin/uv")
-        cluster = stack.enter_context(cluster_of(mirrors=1, tls=tls))
+        cluster = stack.enter_context(cluster_of(mirrors=1, workers=WORKERS, tls=tls))
         asyncio.run(publish(cluster.admin_config, projects.registry.archives(*self.ecosystems)))
         listen, extra = "reuseport backlog=4096" + " ssl" * tls, ""
         if tls:
@@ -93,7 +94,7 @@ class Comparison:
             (ca := folder / "ca.pem").write_text(cluster.deployment.record.ca)
             trusting = "NODE_EXTRA_CA_CERTS", "SSL_CERT_FILE", "PIP_CERT"
             env |= dict.fromkeys(trusting, str(ca))
-        nginx = projects.registry.nginx(folder / "nginx", extra, workers=4, listen=listen)
+        nginx = projects.registry.nginx(folder / "nginx", extra, workers=WORKERS, listen=listen)
 
         def from_afar(url: str) -> str:
             link = distant(urlsplit(url).port or 0, self.round_trip, self.mbit)

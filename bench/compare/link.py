@@ -2,7 +2,8 @@
 
 A relay ends the real TCP at both sides, so it has to put back what distance does to TCP. A new
 connection waits one round trip. A sender starts with ten segments in flight, doubles that each
-round trip up to Linux's default limit, and never loses a packet.
+round trip up to Linux's default limit, and never loses a packet. A datagram and its answer
+take one round trip.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ HOST = "127.0.0.1"
 FIRST_WINDOW = 14_600
 LARGEST_WINDOW = 4 << 20
 PROCESSES = 4
+ANSWER_SECONDS = 2  # for a datagram
 
 
 class Counter:
@@ -117,9 +119,37 @@ async def relay(
     await server.serve_forever()
 
 
-def _serve(*arguments: Any) -> None:
+async def _relay_datagrams(near: socket.socket, port: int, round_trip: float) -> None:
+    loop = asyncio.get_running_loop()
+
+    def arrive(data: bytes, sender: Any) -> None:
+        (far := socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)).connect((HOST, port))
+        far.send(data)
+        loop.add_reader(far, answer, far, sender)
+        loop.call_later(ANSWER_SECONDS, give_up, far)
+
+    def give_up(far: socket.socket) -> None:
+        loop.remove_reader(far)
+        far.close()
+
+    def answer(far: socket.socket, sender: Any) -> None:
+        with suppress(OSError):  # nothing listens there
+            loop.call_later(round_trip / 2, near.sendto, far.recv(1 << 16), sender)
+
+    def leave() -> None:
+        with suppress(BlockingIOError):  # another process has taken it
+            loop.call_later(round_trip / 2, arrive, *near.recvfrom(1 << 16))
+
+    loop.add_reader(near, leave)
+
+
+def _serve(near: socket.socket, *arguments: Any) -> None:
+    async def both() -> None:
+        await _relay_datagrams(near, *arguments[1:3])
+        await relay(*arguments)
+
     die_with_parent()
-    uvloop.run(relay(*arguments))
+    uvloop.run(both())
 
 
 @contextmanager
@@ -138,10 +168,12 @@ def distant(
     with ExitStack() as stack:
         # Without a rate to share, several processes carry it, lest the relay be the bottleneck.
         address = HOST, free_ports(1)[0]
+        near = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK))
+        near.bind(address)
         for _ in range(1 if mbit else PROCESSES):
             with socket.create_server(address, backlog=4096, reuse_port=True) as listener:
                 rate = mbit * 125_000 or math.inf
-                arguments = listener, port, round_trip_ms / 1000, rate, window, answered
+                arguments = near, listener, port, round_trip_ms / 1000, rate, window, answered
                 process = multiprocessing.get_context("fork").Process(None, _serve, args=arguments)
                 process.start()
             stack.callback(process.join)

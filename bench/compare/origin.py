@@ -12,4 +12,4 @@ from keelmirror.node.server import run_node
 
 if __name__ == "__main__":
     with mock.patch.object(BlobInventory, "run", lambda *_: asyncio.Event().wait()):
-        run_node(load_node_config(Path(sys.argv[-1])), main)
+        run_node(load_node_config(Path(sys.argv[-1])), "authority", main)

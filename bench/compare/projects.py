@@ -18,9 +18,10 @@ from tests.support.cluster import run
 from tests.support.tools import PROGRAMS, VENV, js_path
 
 NPM_PACKAGES = {
+    "tiny": "express@4.21.2",
     "small": "express@4.21.2 eslint@8.57.1",
     "large": "react-scripts@5.0.1 react@18.3.1 react-dom@18.3.1",
-    # These are only for measuring. Profile and tune on the two above.
+    # These are only for measuring. Profile and tune on the three above.
     "docusaurus+mlflow": "@docusaurus/core@3.7.0 @docusaurus/preset-classic@3.7.0 clsx@2.1.1"
     " @mdx-js/react@3.1.0 prism-react-renderer@2.4.1 react@18.3.1 react-dom@18.3.1",
     "nest+prefect": "@nestjs/cli@10.4.9 @nestjs/common@10.4.15 @nestjs/core@10.4.15 jest@29.7.0"
@@ -29,6 +30,7 @@ NPM_PACKAGES = {
     "astro+streamlit": "astro@4.16.18 @astrojs/starlight@0.29.3 typescript@5.7.2",
 }
 WHEELS = {
+    "tiny": "flask requests rich httpx",
     "small": "flask requests rich httpx pytest fastapi uvicorn sqlalchemy",
     "large": "jupyter pandas scipy scikit-learn matplotlib seaborn django boto3 fastapi uvicorn"
     " sqlalchemy alembic flask pytest rich celery openpyxl lxml cryptography",

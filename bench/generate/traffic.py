@@ -54,19 +54,19 @@ class Traffic:
             for delay in (-1, 0.3, 5):
                 self._probe(at + delay, lines[0])
 
-    def _ranked(self) -> list[int]:
+    def ranked(self) -> list[int]:
         return [it for it, _ in Counter(chain.from_iterable(self.catalog.lockfiles)).most_common()]
 
     def victims(self) -> list[int]:
         """Malware is mostly in little-used files. Revoking hot ones would fail most installs."""
-        ranked = self._ranked()
+        ranked = self.ranked()
         self.rng.shuffle(victims := ranked[max(1, len(ranked) * 3 // 4) :])
         return victims
 
     def revocations(self) -> None:
         shape, victims = self.shape, self.victims()
         if shape.revoke_hottest:
-            self._revoke(shape.seconds * HOTTEST_AT, self._ranked()[:1])
+            self._revoke(shape.seconds * HOTTEST_AT, self.ranked()[:1])
         burst, victims = victims[: shape.burst], victims[shape.burst :]
         span = min(faults.BURST_SECONDS, shape.seconds / 10)
         for first in range(0, len(burst), BURST_BATCH):

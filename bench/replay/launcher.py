@@ -1,7 +1,6 @@
-"""Starting a process so that its clock, its connections and its disk follow the schedule."""
+"""Starting a process so that its clock and its connections follow the schedule."""
 
 import os
-import time
 from pathlib import Path
 
 import msgspec
@@ -19,7 +18,7 @@ VARIABLE = "BENCH_NODE"
 
 def wrap(command: list[str], who: Who, schedule: Schedule, data: Path) -> list[str]:
     """A node that no such fault concerns runs as it is."""
-    if not (schedule.skews(who) or schedule.relayed(who) or schedule.syncs_slowly(who)):
+    if not (schedule.skews(who) or schedule.relayed(who)):
         return command
     path = os.pathsep.join([str(Path(__file__).with_name("hook")), python_path()])
     setting = msgspec.json.encode((who, str(data))).decode()
@@ -38,17 +37,3 @@ def follow(schedule: Schedule, who: Who, data: Path) -> None:
     if skews := schedule.skews(who):
         clock = SkewedClock(skews, RunClock(data))
         vars(SYSTEM).update(wall=clock.wall)
-    if schedule.syncs_slowly(who):
-        _delay_syncs(RunClock(data), *schedule.slow_syncs)
-
-
-def _delay_syncs(clock: RunClock, seconds: float, until: float) -> None:
-    """Only those that Python makes: SQLite's and LMDB's own are out of reach."""
-    fsync = os.fsync
-
-    def slow_fsync(descriptor: int) -> None:
-        if 0 <= clock.now() < until:
-            time.sleep(seconds)
-        fsync(descriptor)
-
-    vars(os).update(fsync=slow_fsync, fdatasync=slow_fsync)

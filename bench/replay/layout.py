@@ -91,11 +91,7 @@ class Layout(msgspec.Struct, kw_only=True):
         return self.machines[machine]
 
     def schedule(self, machine: str) -> Schedule:
-        port, syncs = (
-            self.share(machine).relay_port,
-            (self.manifest.mirror_sync_seconds, self.horizon),
-        )
-        return Schedule(list(self.faults.values()), self.places, port, syncs)
+        return Schedule(list(self.faults.values()), self.places, self.share(machine).relay_port)
 
 
 def node_name(who: tuple[str, int]) -> str:

@@ -121,6 +121,7 @@ class Load:
             line.outcome, line.sum = "ok", install_sum(result.digests)
             line.dated = round(result.dated - zero, 3)
             line.metadata_bytes = result.metadata_bytes if install.cold else None
+            line.trace = result.trace if install.cold else None
 
     async def _install(self, number: int, install: Install, life: Life) -> None:
         targets = [self._targets[file] for file in install.files]

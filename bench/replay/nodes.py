@@ -10,18 +10,22 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from operator import sub
 from pathlib import Path
 
-from bench.notes import MachineUsage, NodeUsage, Stalled
+from bench.notes import MachineSecond, MachineUsage, NodeUsage, Stalled
 from bench.replay import launcher
 from bench.replay.layout import node_name
 from bench.replay.machine import Machine
 from bench.workload import Fault
 from keelmirror.cluster.local import LocalCluster
 from keelmirror.cluster.processes import NodeProcess
+from tests.support.faults import SlowSyncs
 
 SAMPLE_SECONDS = 1
 NOTE_SECONDS = 30
+COLUMNS = {"computing": (0, 1), "kernel": (2, 5, 6), "disk": (4,), "stolen": (7,), "idle": (3,)}
+BUSY = 0, 1, 2, 5, 6, 7
 
 
 def _usage(process: NodeProcess) -> tuple[float, int] | None:
@@ -34,12 +38,20 @@ def _usage(process: NodeProcess) -> tuple[float, int] | None:
     return None
 
 
-def _ticks() -> tuple[int, int]:
-    """Busy ones and all, of the cores that this process may use."""
+def _ticks() -> list[list[int]]:
+    """Those of each core that this process may use, by the columns of /proc/stat."""
     mine = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-    cores = [[*map(int, fields[:8])] for name, *fields in lines if name in mine]
-    return sum(sum(it) - it[3] - it[4] for it in cores), sum(map(sum, cores))
+    return [[*map(int, fields[:8])] for name, *fields in lines if name in mine]
+
+
+def _sent() -> Counter[str]:
+    lines = (line.partition(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    return Counter({name: int(counts.split()[8]) for name, _, counts in lines})
+
+
+def _share(cores: list[list[int]], columns: tuple[int, ...]) -> float:
+    return round(sum(it[at] for it in cores for at in columns) / max(1, sum(map(sum, cores))), 3)
 
 
 class Nodes:
@@ -53,10 +65,13 @@ class Nodes:
         self.machine, self._clock, self._restart = machine, machine.clock, restart
         who = {node_name(each): each for each in machine.share.nodes}
         self.names = [*who, *machine.share.signers]
+        is_slow = machine.layout.manifest.mirror_sync_seconds > 0
+        self._disks = SlowSyncs(machine.data, "mirrors") if is_slow else None
         self.cluster = LocalCluster(
             machine.deployment,
             lambda node, argv: (
                 prefix(hosts[node.name])
+                + [*(self._disks.prefix if self._disks and node.role == "mirror" else ())]
                 + (
                     launcher.wrap(argv, who[node.name], machine.schedule, machine.data)
                     if node.name in who
@@ -79,6 +94,7 @@ class Nodes:
         self._cpu: dict[tuple[int, int], float] = {}
         self._measuring = False
         self._sampled, self._ticks, self._shares = time.monotonic(), _ticks(), list[float]()
+        self._sent = _sent()
 
     def start(self) -> None:
         running = self.cluster.running(self.names)
@@ -175,16 +191,25 @@ class Nodes:
                 await asyncio.to_thread(self._end, fault, name)
         self.machine.record_fault(number, fault, began)
 
+    async def _slow_disks_down(self) -> None:
+        if self._disks:
+            await self._clock.until(0)
+            self._disks.set(self.machine.layout.manifest.mirror_sync_seconds)
+            await self._clock.until(self.machine.layout.horizon)
+            self._disks.set(0)
+
     async def apply_faults(self) -> None:
-        await asyncio.gather(*(self._suffer(*each) for each in self._faults.items()))
+        faults = (self._suffer(*each) for each in self._faults.items())
+        await asyncio.gather(self._slow_disks_down(), *faults)
 
     async def _sample(self) -> None:
         self._seen = running = await asyncio.to_thread(self.cluster.running, self.names)
-        now, (busy, ticks) = time.monotonic(), _ticks()
-        seconds, (busy_before, before) = now - self._sampled, self._ticks
-        self._sampled, self._ticks = now, (busy, ticks)
-        if whole := self._measuring and seconds > SAMPLE_SECONDS / 2:
-            self._shares.append(round((busy - busy_before) / (ticks - before), 3))
+        now, ticks, sent = time.monotonic(), _ticks(), _sent()
+        seconds, most_sent = now - self._sampled, max((sent - self._sent).values(), default=0)
+        cores = [[*map(sub, *pair)] for pair in zip(ticks, self._ticks, strict=True)]
+        self._sampled, self._ticks, self._sent = now, ticks, sent
+        whole = self._measuring and seconds > SAMPLE_SECONDS / 2
+        nodes = dict.fromkeys(self.names, 0.0)
         for name, usage in self._usage.items():
             memory = 0
             for process in running.get(name, []):
@@ -194,9 +219,21 @@ class Nodes:
                     if whole and key in self._cpu:
                         share = round((used[0] - self._cpu[key]) / seconds, 2)
                         usage.peak_cpu_share = max(usage.peak_cpu_share, share)
+                        nodes[name] += share
                     self._cpu[key] = used[0]
                     memory += used[1]
             usage.peak_anonymous_bytes = max(usage.peak_anonymous_bytes, memory)
+        if whole:
+            self._shares.append(_share(cores, BUSY))
+            second = MachineSecond(
+                self.machine.job.machine,
+                round(self._clock.now(), 2),
+                {name: _share(cores, columns) for name, columns in COLUMNS.items()},
+                [_share([core], BUSY) for core in cores],
+                round(most_sent / seconds),
+                nodes,
+            )
+            self.machine.recorder.add(second)
         for name in self._usage.keys() - running.keys() - self.dead:
             async with self._locks[name]:
                 if not (self._down[name] or name in self.dead or self.cluster.running([name])):

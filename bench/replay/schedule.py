@@ -52,10 +52,6 @@ class Schedule(msgspec.Struct):
     faults: list[Fault]
     places: list[Place]
     relay_port: int
-    slow_syncs: tuple[float, float] = (0, 0)  # by how much a mirror's are delayed, and until when
-
-    def syncs_slowly(self, who: Who) -> bool:
-        return who[0] == "mirror" and self.slow_syncs[0] > 0
 
     def silences(self, one: Who, other: tuple[str, int]) -> list[Fault]:
         """The faults during which nothing passes between these two."""

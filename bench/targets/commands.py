@@ -21,10 +21,10 @@ from bench.compare.corpus import Corpus
 from bench.compare.load import Load
 from bench.compare.measure import alternate, cpu_seconds, ratios, rounds_option, row, spread
 from bench.compare.servers import Stage
-from bench.generate.shapes import NAMED, Shape
 from bench.history import Run
 from bench.judge import report
 from bench.replay.processes import python_path
+from bench.targets import starved
 from bench.targets.scenarios import BEGINS, SCENARIOS, Scenario, Script
 from bench.workload import REGIONS, Install, Workload
 from keelmirror.errors import KeelError
@@ -48,7 +48,7 @@ def cold_waits(workload: Workload, run: Run, since: float) -> report.Figures:
     )
 
 
-def _shown(milliseconds: float | None) -> str:
+def in_milliseconds(milliseconds: float | None) -> str:
     return f"{math.inf if milliseconds in (None, report.NEVER) else milliseconds:.0f}"
 
 
@@ -63,9 +63,7 @@ def _measure(
     **numbers: Any,
 ) -> None:
     """A refusal of a valid install is an infinite wait. Any other broken promise is a failure."""
-    fleet = NAMED["fleet"]
-    shape = Shape(size_scale=fleet.size_scale, max_size=fleet.max_size, **numbers)
-    scenario.script(script := Script(shape, seed, home_mirrors))
+    scenario.script(script := Script(scenario.shape(**numbers), seed, home_mirrors))
     with tempfile.TemporaryDirectory(prefix="keel-bench-") as scratch:
         folder, run = (out or Path(scratch)) / "workload", (out or Path(scratch)) / "run"
         script.save(name, folder)
@@ -93,7 +91,7 @@ def _measure(
         else:
             waits = figures[f"{scenario.figure}_ms"]
     harness, cores = figures["harness"], figures["harness"]["machine_cpu_share"]
-    late, queued = (_shown(harness[key]["p99"]) for key in ("lateness_ms", "cpu_wait_ms"))
+    late, queued = (in_milliseconds(harness[key]["p99"]) for key in ("lateness_ms", "cpu_wait_ms"))
     click.echo(f"At p99, installs started {late} ms late and waited {queued} ms for a core.")
     click.echo(f"Agents were held up for {harness['agents_stall_ms']:.0f} ms at the most.")
     click.echo(f"The cores were {cores['mean']:.0%} busy, and {cores['peak']:.0%} at the most.")
@@ -102,7 +100,7 @@ def _measure(
     if real:
         click.echo(f"Real installs beside the load: {json.dumps(figures['real_installs'])}")
     keys = ("p50", "max") if scenario.figure in ("write", "slowest") else ("p50", "max", "p99")
-    shown = ", ".join(f"{key} {_shown(waits[key])} ms" for key in keys)
+    shown = ", ".join(f"{key} {in_milliseconds(waits[key])} ms" for key in keys)
     counts = f"{waits['count']} waits, {figures['violations']} violations of P5"
     click.echo(f"{name}: {counts}{report.lateness(harness['late'])}, {shown}")
     sys.exit(done.returncode)
@@ -163,6 +161,19 @@ def overload(times: float, rate: float, seconds: float, rivals: int) -> None:
         f"{report.lateness(late * (figures[surge.LATENESS] > report.LATE_MS))}, "
         f"goodput {figures[surge.GOODPUT]:.0f} %"
     )
+
+
+@target.command("starved")
+@click.option("--rivals", type=click.IntRange(0), default=90, help="Busy loops on their core.")
+def starved_command(rivals: int) -> None:
+    """40 fresh machines' waits, while all the nodes of a fleet share one crowded core."""
+    with tempfile.TemporaryDirectory(prefix="keel-bench-") as folder:
+        waits = starved.measure(Path(folder), rivals)
+    click.echo(
+        f"starved: {waits.count(math.inf)} of {len(waits)} refused, "
+        f"p50 {median(waits):.1f} s, max {max(waits):.1f} s"
+    )
+    sys.exit(math.inf in waits)
 
 
 @target.command()

@@ -6,10 +6,10 @@ from dataclasses import dataclass
 from itertools import permutations
 from pathlib import Path
 from random import Random
-from typing import Literal
+from typing import Any, Literal
 
 from bench.generate.catalog import Catalog
-from bench.generate.shapes import Shape
+from bench.generate.shapes import NAMED, Shape
 from bench.generate.traffic import Traffic, write
 from bench.workload import REGIONS, Fault, Install, Kind, Link, Revoke
 
@@ -20,10 +20,13 @@ SLOW_BYTES_PER_S = 1_000_000
 FLAP_SECONDS = 1
 LARGE_BYTES, STALL_BYTES, TRICKLE_BYTES_PER_S = 2_500_000, 100_000, 50_000
 HANDSHAKE_BYTES = 4000
-SYNC_SECONDS = 2
+SYNC_SECONDS, POPULAR_RANK = 2, 1000
 FULL_REGION = 20  # mirrors
 REPLICAS = 5
 WRITE_SECONDS = 0.25
+CROWD, CROWD_PER_S, CROWD_FILES = 32_000, 5000, 200  # fresh machines, at the fleet's size
+CROWD_SECONDS = CROWD / CROWD_PER_S
+MIRROR_BYTES_PER_S = 1_250_000_000
 
 
 class Script:
@@ -44,9 +47,9 @@ class Script:
         self._home += self._mirrors[shape.mirrors :]
         self._settings: dict[str, object] = {"extra_mirrors": extra}
 
-    def _revoke(self, moments: Iterable[float]) -> None:
+    def _revoke(self, moments: Iterable[float], lines: Iterable[int] = ()) -> None:
         """Each is a write of its own."""
-        for at, line in zip(moments, self._traffic.victims(), strict=False):
+        for at, line in zip(moments, lines or self._traffic.victims(), strict=False):
             self._traffic.events.append(Revoke(at, [line]))
             self._traffic.revoked_at[line] = at
 
@@ -90,6 +93,24 @@ class Script:
         else:
             self._strike(how, self._share(0.1))
 
+    def fresh_machines(self) -> None:
+        """The crowd and the links shrink with the workload, so the crowd exceeds them as much."""
+        shape, fleet, rng, traffic = self.shape, NAMED["fleet"], self._rng, self._traffic
+        scale = shape.files_per_s / fleet.files_per_s
+        rate = MIRROR_BYTES_PER_S * scale * shape.size_scale * fleet.mirrors / shape.mirrors
+        self._links += (Link(0, shape.seconds, f"mirror-{it}", round(rate)) for it in self._mirrors)
+        self.burst(BURST_SECONDS)
+        self._strike("kill", self._share(0.1)[::2])
+        self._strike("pause", self._share(0.1)[1::2])
+        spared = (
+            [it for it in each if it not in traffic.revoked_at] for each in self._catalog.lockfiles
+        )
+        lockfiles = [sorted(rng.sample(it, min(len(it), CROWD_FILES))) for it in spared]
+        clients = [it for it in traffic.users if it % shape.mirrors % REGIONS == 0]
+        for _ in range(round(CROWD * scale)):
+            at = BEGINS + rng.uniform(0, CROWD_SECONDS)
+            traffic.events.append(Install(at, rng.choice(clients), True, rng.choice(lockfiles)))
+
     def lose_busiest_region(self) -> None:
         self._strike("kill", self._home)
 
@@ -108,7 +129,10 @@ class Script:
         self._limit_connections(self._home, 1, after, rate)
 
     def slow_disks(self) -> None:
+        """Each second a file is revoked that caches hold, since erasing it takes a sync."""
         self._settings["mirror_sync_seconds"] = SYNC_SECONDS
+        moments = range(1, int(self.shape.seconds))
+        self._revoke(moments, self._traffic.ranked()[POPULAR_RANK:])
 
     def dead_connections(self) -> None:
         """As behind a load balancer that gives a tenth of them to a frozen mirror."""
@@ -152,6 +176,13 @@ class Scenario:
     warm: int = 1
     home_mirrors: int = 0
     agent_share: float = 0.2  # of the clients' cores
+    size_scale: float = NAMED["fleet"].size_scale
+    max_size: int = NAMED["fleet"].max_size
+    pypi_share: float = Shape.pypi_share
+
+    def shape(self, **numbers: Any) -> Shape:
+        own: dict[str, Any] = {"size_scale": self.size_scale, "pypi_share": self.pypi_share}
+        return Shape(max_size=self.max_size, **own | numbers)
 
 
 SCENARIOS = {
@@ -203,6 +234,16 @@ SCENARIOS = {
         Script.dead_connections,
         "slowest",
         seconds=25,
+    ),
+    "burst": Scenario(
+        "Cold installs of npm's files, as fresh machines exceed one region's links for 6.4 s,"
+        " in a burst of revocations, with a tenth of the mirrors killed or frozen.",
+        Script.fresh_machines,
+        seconds=25,
+        files_per_s=1250,
+        size_scale=0.2,
+        max_size=1 << 30,
+        pypi_share=0,
     ),
     "empty": Scenario("Cold installs, from mirrors with empty caches.", warm=0),
     "reach": Scenario(

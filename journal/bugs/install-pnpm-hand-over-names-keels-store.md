@@ -6,4 +6,4 @@
 - **Fix:** Reading pnpm's settings is apart from understanding them, and there is one way to hand over.
 - **Cost:** The settings are read once more before pnpm starts. Not measured. If keel cannot read them at all, the tree still names keel's store.
 - **Test:** tests/install/test_pnpm_goes_on.py
-- **Attempt to break:** An independent tester found [`install-pnpm-other-places-name-keels-store`](../open/install-pnpm-other-places-name-keels-store.md). An independent tester tried seven settings under pnpm 10 and eight under 12, and found `install-pnpm-other-places-name-keels-store`.
+- **Attempt to break:** An independent tester found [`install-pnpm-other-places-name-keels-store`](install-pnpm-other-places-name-keels-store.md). An independent tester tried seven settings under pnpm 10 and eight under 12, and found `install-pnpm-other-places-name-keels-store`.

@@ -7,7 +7,7 @@ What is left starts no container that the hook sees, or leaves no trace of its i
 | Case | Why the hook cannot tell |
 |---|---|
 | `COPY --from` a stopped image, or `podman import` of its export | The result is an image that was built here. Its history names no source, and the catalog has digests of layers and not of their files |
-| A step of BuildKit outside Docker's `overlay2` store, and its cache | Its bundle names no image. Refusing those steps would end every such build, on clean bases too |
+| A step of BuildKit outside Docker's `overlay2` store, and its cache | Its bundle names no image. Refusing those steps would end every such build, on clean bases too, so only `--strict` does |
 | Image volumes of Kubernetes, and containerd's shims for gVisor and Kata | They call neither runc nor a hook |
 
 The first case could be narrowed by deleting a revoked image from the runtimes' stores. That was not built. The agent is often another user than the store's, a hold must not destroy anything, and a forced removal

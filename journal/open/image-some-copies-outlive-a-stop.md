@@ -4,9 +4,10 @@ Holds and revocations now reach the copies of images and artifacts: see [the dec
 
 What is left is a layer that the leader does not unpack. Its other compressions are then not stopped, and the command says so.
 
-- Nobody has fetched the layer. Only a configuration then ties it to its unpacked digest, and that is its publisher's word: it could name the base layer of every image in the company.
-  An independent tester pointed out that upstream may still serve the layer, so intake could download and unpack it. That is right, and is not built: intake has no op by which to tell the leader.
-- Unpacking takes over 10 s, or no store gives the bytes in that time. The stop is saved first, since it is urgent, and a revocation erases the bytes.
+- Nobody has fetched the layer, and upstream no longer serves it. Only a configuration then ties it to its unpacked digest, and that is its publisher's word: it could name the base layer of every image in the company.
+  While upstream serves it, intake unpacks it for the command, which then stops that digest with its own token. So intake needs no new right, and a second person's approval still applies.
+  A hold carries that digest in an op of its own. It was first a new field of `Stop`, on the wrong guess that a default is not sent, and earlier leaders then refused every stop.
+- It was pushed here, and unpacking takes over 10 s, or no store gives the bytes in that time. The stop is saved first, since it is urgent, and a revocation erases the bytes.
 - The token has prefixes. The catalog cannot tell whose images the unpacked digest reaches.
 
 The last two need each layer's unpacked digest, computed when it enters, in the index of digests. That is a new format of the catalog. It would also let a preview list such images.

@@ -2,12 +2,12 @@
 
 Below `keel run`, an installer is refused valid packages if it would download past keel's proxy.
 
-**[Narrowed](../bugs/run-installer-past-proxy-is-refused.md):** one that has lost keel's variables gets them back. **Still open** for:
+**[Narrowed](../settings-at-exec.md):** the gate hands it its settings as it starts. **Still open** for:
 
 | Case | Why |
 |---|---|
-| It has namespaces of its own, or is another user's | A launcher there might reach another agent, or none |
-| It is started by its path with a proxy of its own | The same hand-over should end this, [run-npm-by-path-cannot-publish](run-npm-by-path-cannot-publish.md) and [run-offline-cargo-misses-users-cache](run-offline-cargo-misses-users-cache.md). It has not been built |
+| It has lost keel's variables as another user, or in a sandbox that hides `KEEL_HOME` | It could not read the agent's CA |
+| It has a proxy of its own in a sandbox, or is an npm that publishes there | Only a launcher can mend that, and one there might reach another agent, or none |
 | It has `--no-index`, and names an address all the same | Handed over, pip failed with its own exit 1, and the check of `run-list-below-dev-shm-installs-unlisted` needs the 3 |
 
 | Option | Why not |

@@ -1,18 +1,24 @@
 # run-streamed-download-is-not-judged
 
-The remainder of [run-other-sites-download-runs-revoked](../bugs/run-other-sites-download-runs-revoked.md). A program fetches revoked bytes over TLS from a site that is no source of packages, and unpacks or runs them
-without ever saving them. Python's `tarfile` on a response does.
+**[Narrowed](../streamed-downloads.md)** to a program other than curl and wget that fetches revoked bytes over TLS, or past the proxy, from a site that is no source of packages, and unpacks or runs them without ever saving them.
+Python's `tarfile` on a response does.
 
-The bytes exist only inside the encrypted connection and in the memory of the command's own processes. The gate pauses no read, and the unpacked files have other digests. Only the proxy could see them, by decrypting.
-It does that for a piped curl or wget that trusts keel's CA. For any other program it cannot know which certificates that trusts or presents, so decrypting would fail valid connections.
-
+Those bytes cross the kernel only encrypted, and are plain only in the program's own memory. The unpacked files have other digests, and nobody can list them, since a stop may name a digest whose bytes keel never had.
 A program that comes out of such a download is still judged by its own digest before it starts.
 
-An independent tester showed that this argument does not cover all that is left. `sh -c "$(curl ...)"` and `bash <(curl ...)` ran, and are judged now. These still run, and could in part be known:
-
-| Form | Why it is not judged |
+| Option | Why not |
 |---|---|
-| `eval "$(curl URL)"` | It looks like any capture of an API's answer. Over plain HTTP the proxy could hash every answer, and over TLS it would have to decrypt them all. Not built |
-| A program that unpacks a download over plain HTTP | The same |
-| `curl --noproxy '*' URL \| sh` | The bytes pass neither the proxy nor a file. `--isolate` gives it no network |
-| `curl -k URL \| sh` | Such a curl would accept the proxy's certificate, but the proxy would have to stop verifying the server for it. Not built |
+| Decrypt at the proxy | In TLS the server shows its certificate first, and a client that rejects it does not try again. The proxy cannot know beforehand whether a connection pins a key, has a CA of its own or will show a client certificate. Each of those would fail |
+| Fetch the same address at the proxy | The path is inside the encryption |
+| Have the program log its keys, by `SSLKEYLOGFILE` | Node and Go ignore it, and every secret of the command would pass through the agent |
+| Hash the answers inside each runtime | It would cover some libraries of some languages, and no compiled program. Not built |
+| Refuse TLS to other sites | That refuses valid work |
+
+A second engineer has checked this argument, and could not refute it.
+
+curl and wget get no relay without the gate, as another user, or in a sandbox that hides keel. Nor does the relay see the download alone if an option adds to it or sends it to another pipe. There only the proxy judges it, as far as it can read it.
+
+Plain HTTP has a remainder by choice: code without `#!` that its server calls JSON, HTML, XML or media, or encodes with Brotli or Zstandard, and that a program other than curl and wget runs from memory.
+
+An independent tester found that the refusal of a plain answer can look like a hang. The head has gone out by then, so the proxy resets the connection, and wget tries 20 times, for over two minutes.
+Holding the head back with the body, and answering 403, would end that. It is not built.

@@ -1,27 +1,23 @@
 /* The store's loops over thousands of files, without the GIL.
  *
  * Each function does what its namesake in install/store/files.py, toolchains/installers/tagging.py,
- * client/transfer/large.py or install/trees/pypi/unpacking.py does. `make fuzz` runs them under sanitizers.
+ * client/transfer/large.py or install/tuning.py does. `make fuzz` runs them under sanitizers.
  */
 
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
+#include "_native.h"
 
 #include <dirent.h>
-#include <dlfcn.h>
-#include <fcntl.h>
+#include <malloc.h>
 #include <openssl/evp.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 
 enum { KEY = 16, TAG = 16, STEP = 1 << 17 };
 enum { LINK, COPY, COPY_EXECUTABLE };
+enum { DEEPEST = PATH_MAX / 2, HUGE_PAGE = 2 << 20 };
 enum { SYMLINK };
-
-typedef unsigned char byte;
 
 static const char *numbered(char *name, size_t number) {
     char *at = name + 23;
@@ -227,29 +223,70 @@ static PyObject *tag_files(PyObject *self, PyObject *args) {
 }
 
 typedef struct {
-    const char *folder, *to, *paths, *actions, *tar, *members;
-    Py_ssize_t paths_size, count, tar_size, members_size;
-    uint64_t changed;
+    const char *folder, *to, *paths, *actions, *members, *key;
+    Py_ssize_t paths_size, count, members_size, key_size;
+    Py_buffer archive;
+    uint64_t changed, inode, stamp; /* the inode of `to`, if the stamp is of all that it has done */
+    int is_damaged;
 } Placing;
 
-static const char *first_difference(const char *path, const char *last) {
-    while (*path && *path == *last) path++, last++;
-    return path;
+/* A job's way through its paths, with the inodes of the folders around the last one. */
+typedef struct {
+    Placing *job;
+    int at, depth;
+    const char *last, *name;
+    uint64_t inodes[DEEPEST];
+} Cursor;
+
+static int start_cursor(Cursor *it, Placing *job, int at) {
+    struct stat status;
+    it->job = job, it->at = at, it->last = "";
+    if (job->key_size != STAMP_KEY) return 0;
+    if (fstat(at, &status)) return -1;
+    job->inode = it->inodes[0] = status.st_ino;
+    return 0;
 }
 
-/* The folders of a path, but for those of the last one. No link is taken for a folder. */
-static int make_parents(int at, const char *path, const char *last) {
+static void add_term(Cursor *it, const char *end, const struct stat *status) {
+    Placing *job = it->job;
+    if (job->inode) job->stamp += stamp_term(job->key, it->inodes[it->depth], it->name, end - it->name, status);
+}
+
+/* Goes to a path, and calls `enter` for its folders but for those of the last one. That gives 1 for
+ * a folder that counts towards the stamp.
+ */
+static int move_cursor(Cursor *it, const char *path, int (*enter)(Cursor *, const char *, struct stat *)) {
     char parent[PATH_MAX];
     struct stat status;
-    for (const char *slash = first_difference(path, last); (slash = strchr(slash, '/')); slash++) {
-        if (slash - path >= PATH_MAX) return errno = ENAMETOOLONG, -1;
-        memcpy(parent, path, slash - path);
-        parent[slash - path] = 0;
-        if (!mkdirat(at, parent, 0777)) continue;
-        if (errno != EEXIST || fstatat(at, parent, &status, AT_SYMLINK_NOFOLLOW)) return -1;
-        if (!S_ISDIR(status.st_mode)) return errno = ENOTDIR, -1;
+    const char *same = path;
+    while (*same && *same == it->last[same - path]) same++;
+    it->last = it->name = path, it->depth = 0;
+    for (const char *slash; (slash = strchr(it->name, '/')); it->name = slash + 1, it->depth++) {
+        if (slash - path >= PATH_MAX || it->depth + 1 == DEEPEST) return errno = ENAMETOOLONG, -1;
+        if (slash < same) continue;
+        *(char *)mempcpy(parent, path, slash - path) = 0;
+        status.st_ino = 0;
+        int counts = enter(it, parent, &status);
+        if (counts < 0) return -1;
+        if (counts) add_term(it, slash, &status);
+        it->inodes[it->depth + 1] = status.st_ino;
     }
     return 0;
+}
+
+static int stamp_file(Cursor *it) {
+    struct stat status;
+    if (!it->job->inode) return 0;
+    if (fstatat(it->at, it->last, &status, AT_SYMLINK_NOFOLLOW)) return -1;
+    return add_term(it, strchr(it->name, 0), &status), 0;
+}
+
+/* No link is taken for a folder. Of a package's parts, the one that makes a folder counts it. */
+static int make_inner(Cursor *it, const char *path, struct stat *status) {
+    int is_new = !mkdirat(it->at, path, 0777);
+    if (is_new && !it->job->inode) return 0;
+    if ((!is_new && errno != EEXIST) || fstatat(it->at, path, status, AT_SYMLINK_NOFOLLOW)) return -1;
+    return S_ISDIR(status->st_mode) ? is_new : (errno = ENOTDIR, -1);
 }
 
 static int make_folder(const char *path);
@@ -297,13 +334,15 @@ static int copy_file(int from, const char *name, int at, const char *path, int e
 static int place_files(Placing *job, int from, int at) {
     char buffer[24];
     struct stat status;
-    const char *path = job->paths, *last = "", *end = path + job->paths_size;
+    const char *path = job->paths, *end = path + job->paths_size;
+    Cursor cursor;
+    job->key_size = 0; /* the next link to one of these files would change its state */
+    start_cursor(&cursor, job, at);
     int links = !flock(from, LOCK_EX | LOCK_NB);
     futimens(from, NULL);
     for (Py_ssize_t each = 0; each < job->count && path < end; each++, path += strlen(path) + 1) {
         if (!*path) continue;
-        if (make_parents(at, path, last)) return -1;
-        last = path;
+        if (move_cursor(&cursor, path, make_inner)) return -1;
         const char *name = numbered(buffer, each);
         if (links && job->actions[each] == LINK) {
             if (fstatat(from, name, &status, AT_SYMLINK_NOFOLLOW)) return -1;
@@ -324,19 +363,23 @@ static int write_closing(int fd, const char *content, size_t size) {
     return closing(fd, 0);
 }
 
-static int write_members(const Placing *job, int at) {
-    const char *path = job->paths, *last = "", *end = path + job->paths_size;
-    if (job->members_size != 17 * job->count) return errno = EINVAL, -1;
+static int write_members(Placing *job, int at, Inflater *inflater) {
+    const char *path = job->paths, *end = path + job->paths_size;
+    Cursor cursor;
+    Span span;
+    if (job->members_size != job->count * (Py_ssize_t)(sizeof span + 1)) return errno = EINVAL, -1;
+    if (start_cursor(&cursor, job, at)) return -1;
     for (Py_ssize_t each = 0; each < job->count && path < end; each++, path += strlen(path) + 1) {
         if (!*path) continue;
-        if (make_parents(at, path, last)) return -1;
-        uint64_t start, size, length = job->tar_size;
-        memcpy(&start, job->members + 8 * each, 8);
-        memcpy(&size, job->members + 8 * (job->count + each), 8);
-        if (start > length || size > length - start) return errno = EINVAL, -1;
-        int runs = job->members[16 * job->count + each] || job->actions[each] == COPY_EXECUTABLE;
-        int fd = openat(at, last = path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, runs ? 0777 : 0666);
-        if (fd < 0 ? errno != EEXIST : write_closing(fd, job->tar + start, size)) return -1;
+        memcpy(&span, job->members + each * sizeof span, sizeof span);
+        const byte *content = content_of(inflater, &job->archive, &span);
+        if (!content) return (job->is_damaged = errno == EBADMSG) ? 0 : -1;
+        if (move_cursor(&cursor, path, make_inner)) return -1;
+        int runs = job->members[job->count * sizeof span + each] || job->actions[each] == COPY_EXECUTABLE;
+        int fd = openat(at, path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, runs ? 0777 : 0666);
+        if (fd < 0 && errno == EEXIST) job->inode = 0;
+        else if (fd < 0 || write_closing(fd, (const char *)content, span.size) || stamp_file(&cursor))
+            return -1; /* it is read after closing, which sets the times on a network's disk */
     }
     return 0;
 }
@@ -345,10 +388,10 @@ static int open_new_folder(const char *path) {
     return make_folder(path) ? -1 : open(path, O_PATH | O_DIRECTORY | O_CLOEXEC);
 }
 
-static int place(Placing *job) {
-    if (job->tar_size) {
+static int place(Placing *job, Inflater *inflater) {
+    if (job->archive.len) {
         int at = open_new_folder(job->to);
-        return at < 0 ? -1 : closing(at, write_members(job, at));
+        return at < 0 ? -1 : closing(at, write_members(job, at, inflater));
     }
     int from = open(job->folder, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (from < 0) return -1;
@@ -356,56 +399,58 @@ static int place(Placing *job) {
     return closing(from, at < 0 ? -1 : closing(at, place_files(job, from, at)));
 }
 
-static int add_ctime(int at, const char *path, uint64_t *sum) {
-    struct stat status;
-    if (fstatat(at, path, &status, AT_SYMLINK_NOFOLLOW)) return 0;
-    *sum += ctime_of(&status);
-    return 1;
+static int add_ctime(Cursor *it, const char *path, struct stat *status) {
+    if (fstatat(it->at, path, status, AT_SYMLINK_NOFOLLOW)) return -1;
+    return it->job->changed += ctime_of(status), 1;
 }
 
 static int sum_ctimes(Placing *job, int renews) {
-    char parent[PATH_MAX];
-    const char *path = job->paths, *last = "", *end = path + job->paths_size;
+    const char *path = job->paths, *end = path + job->paths_size;
+    struct stat status;
+    Cursor cursor;
     int at = open(job->to, O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
     if (at < 0) return 0;
-    int found = add_ctime(at, ".", &job->changed);
-    for (; found && path < end; path += strlen(path) + 1) {
-        if (!*path) continue;
-        const char *slash = first_difference(path, last);
-        for (; found && (slash = strchr(slash, '/')); slash++) {
-            *(char *)mempcpy(parent, path, Py_MIN(slash - path, PATH_MAX - 1)) = 0;
-            found = add_ctime(at, parent, &job->changed);
-        }
-        found = found && add_ctime(at, last = path, &job->changed);
-        found = found && !(renews && utimensat(at, path, NULL, AT_SYMLINK_NOFOLLOW));
-    }
-    if (!found) job->changed = 0;
+    int failed = start_cursor(&cursor, job, at) || add_ctime(&cursor, ".", &status) < 0;
+    for (; !failed && path < end; path += strlen(path) + 1)
+        failed = *path && (move_cursor(&cursor, path, add_ctime) || add_ctime(&cursor, path, &status) < 0 ||
+                           (renews && (utimensat(at, path, NULL, AT_SYMLINK_NOFOLLOW) || stamp_file(&cursor))));
+    if (failed) job->changed = 0;
+    if (failed || !renews) job->inode = 0;
     return closing(at, 0);
 }
 
-static int stamp(Placing *job) { return sum_ctimes(job, 0); }
+static int stamp(Placing *job, Inflater *unused) { return sum_ctimes(job, 0); }
 
-static int renew(Placing *job) { return sum_ctimes(job, 1); }
+static int renew(Placing *job, Inflater *unused) { return sum_ctimes(job, 1); }
 
-static PyObject *for_each_placing(PyObject *jobs, int (*work)(Placing *)) {
+static PyObject *for_each_placing(PyObject *jobs, int (*work)(Placing *, Inflater *)) {
     if (!PyTuple_Check(jobs)) return PyErr_Format(PyExc_TypeError, "expected a tuple");
     Py_ssize_t count = PyTuple_GET_SIZE(jobs);
     Placing *placings = PyMem_Calloc(count + 1, sizeof *placings), *end = placings + count, *it;
-    PyObject *result = placings ? PyList_New(count) : PyErr_NoMemory();
+    if (!placings) return PyErr_NoMemory();
+    PyObject *result = PyList_New(count);
     for (it = placings; result && it < end; it++)
-        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(jobs, it - placings), "yyy#y#y#y#", &it->folder,
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(jobs, it - placings), "yyy#y#y*y#y#", &it->folder,
                               &it->to, &it->paths, &it->paths_size, &it->actions, &it->count,
-                              &it->tar, &it->tar_size, &it->members, &it->members_size))
+                              &it->archive, &it->members, &it->members_size, &it->key, &it->key_size))
             Py_CLEAR(result);
     if (result) {
         Py_BEGIN_ALLOW_THREADS;
-        for (it = placings; it < end && !work(it);) it++;
+        Inflater inflater = {0};
+        for (it = placings; it < end && !work(it, &inflater);) it++;
+        int error = errno;
+        end_inflater(&inflater);
+        errno = error;
         Py_END_ALLOW_THREADS;
         if (it < end) Py_SETREF(result, PyErr_SetFromErrnoWithFilename(PyExc_OSError, it->to));
     }
-    for (it = placings; result && it < end; it++) {
-        PyObject *changed = PyLong_FromUnsignedLongLong(it->changed);
-        if (changed) PyList_SET_ITEM(result, it - placings, changed);
+    for (it = placings; it < end; PyBuffer_Release(&it++->archive)) {
+        typedef unsigned long long wide;
+        PyObject *each = !result           ? NULL
+                         : it->is_damaged ? Py_NewRef(Py_None)
+                                          : Py_BuildValue("KKK", (wide)it->changed, (wide)it->inode,
+                                                          (wide)(it->inode ? it->stamp : 0));
+        if (each) PyList_SET_ITEM(result, it - placings, each);
         else Py_CLEAR(result);
     }
     PyMem_Free(placings);
@@ -500,56 +545,8 @@ static PyObject *add_entries(PyObject *self, PyObject *jobs) {
     return result;
 }
 
-typedef struct {
-    uint64_t start, end, size, crc, deflated;
-} Span;
-
-static int inflate_spans(const char *path, const Py_buffer *zip, const Span *it, const Span *end,
-                         byte *out, size_t room) {
-    /* The copy of libdeflate that its binding has loaded, through the library's public functions. */
-    void *library = dlopen(path, RTLD_NOW | RTLD_NOLOAD), *state = NULL;
-    if (!library) return 0;
-    void *(*allocate)(void) = dlsym(library, "libdeflate_alloc_decompressor");
-    void (*release)(void *) = dlsym(library, "libdeflate_free_decompressor");
-    uint32_t (*crc32)(uint32_t, const void *, size_t) = dlsym(library, "libdeflate_crc32");
-    int (*inflate)(void *, const void *, size_t, void *, size_t, size_t *) =
-        dlsym(library, "libdeflate_deflate_decompress");
-    if (allocate && release && crc32 && inflate && (state = allocate())) {
-        for (; it < end; out += it->size, room -= it->size, it++) {
-            if (it->start > it->end || it->end > (uint64_t)zip->len || it->size > room) break;
-            const byte *packed = (const byte *)zip->buf + it->start;
-            size_t size = it->end - it->start;
-            if (it->deflated ? inflate(state, packed, size, out, it->size, NULL) : size != it->size) break;
-            if (!it->deflated) memcpy(out, packed, size);
-            if (crc32(0, out, it->size) != it->crc) break;
-        }
-        release(state);
-    }
-    dlclose(library);
-    return state && it == end && !room;
-}
-
-static PyObject *inflate_all(PyObject *self, PyObject *args) {
-    const char *library;
-    Py_buffer zip, spans;
-    Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "yy*y*n", &library, &zip, &spans, &size)) return NULL;
-    PyObject *result = PyBytes_FromStringAndSize(NULL, size);
-    if (result) {
-        const Span *first = spans.buf, *end = first + spans.len / sizeof(Span);
-        int sound;
-        Py_BEGIN_ALLOW_THREADS;
-        sound = inflate_spans(library, &zip, first, end, (byte *)PyBytes_AS_STRING(result), size);
-        Py_END_ALLOW_THREADS;
-        if (!sound) Py_SETREF(result, Py_NewRef(Py_None));
-    }
-    PyBuffer_Release(&zip);
-    PyBuffer_Release(&spans);
-    return result;
-}
-
 static PyObject *prefault(PyObject *self, PyObject *mapping) {
-    enum { POPULATE_WRITE = 23, HUGE_PAGE = 2 << 20 }; /* one at a time, since others' mmaps wait */
+    enum { POPULATE_WRITE = 23 }; /* one huge page at a time, since others' mmaps wait */
     Py_buffer it;
     if (PyObject_GetBuffer(mapping, &it, PyBUF_WRITABLE)) return NULL;
     Py_BEGIN_ALLOW_THREADS;
@@ -560,10 +557,50 @@ static PyObject *prefault(PyObject *self, PyObject *mapping) {
     Py_RETURN_NONE;
 }
 
-PyObject *plain_zip(PyObject *self, PyObject *args);
-PyObject *write_tarballs(PyObject *self, PyObject *jobs);
-PyObject *open_tarballs(PyObject *self, PyObject *args);
-PyObject *read_tarballs(PyObject *self, PyObject *args);
+static void *map_pages(size_t size) {
+    void *pages = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return pages == MAP_FAILED ? NULL : pages;
+}
+
+/* For Python's small objects, side by side so that they fill huge pages. It has the GIL. */
+static void *new_arena(void *unused, size_t size) {
+    enum { SMALLEST = 256 << 10, REGION = 32 << 20 };
+    static char *next;
+    static size_t left;
+    if (size % SMALLEST || size > HUGE_PAGE) return map_pages(size); /* a stack of frames */
+    if (size > left) {
+        char *region = map_pages(REGION + HUGE_PAGE);
+        if (!region) return map_pages(size);
+        next = region + (-(uintptr_t)region & (HUGE_PAGE - 1));
+        madvise(next, left = REGION, MADV_HUGEPAGE);
+    }
+    return left -= size, (next += size) - size;
+}
+
+static void free_arena(void *unused, void *arena, size_t size) { munmap(arena, size); }
+
+static PyObject *keep_memory(PyObject *self, PyObject *unused) {
+    PyObject_SetArenaAllocator(&(PyObjectArenaAllocator){NULL, new_arena, free_arena});
+#ifdef M_ARENA_MAX /* one heap for all threads, which grows once and never shrinks */
+    enum { HEAP = 192 << 20, USUAL_PAD = 128 << 10 };
+    mallopt(M_ARENA_MAX, 1), mallopt(M_MMAP_THRESHOLD, 5 << 20), mallopt(M_TRIM_THRESHOLD, INT_MAX);
+    char *start = (char *)((uintptr_t)sbrk(0) & -(uintptr_t)getpagesize());
+    mallopt(M_TOP_PAD, HEAP);
+    void *volatile growth = malloc(HUGE_PAGE);
+    mallopt(M_TOP_PAD, USUAL_PAD);
+    free(growth);
+    madvise(start, (char *)sbrk(0) - start, MADV_HUGEPAGE);
+#endif
+    Py_RETURN_NONE;
+}
+
+/* In _native_archives.c and _native_stamps.c. */
+PyObject *open_archives(PyObject *self, PyObject *args);
+PyObject *read_archives(PyObject *self, PyObject *args);
+PyObject *write_archives(PyObject *self, PyObject *jobs);
+PyObject *inflate_all(PyObject *self, PyObject *args);
+PyObject *stamp_folders(PyObject *self, PyObject *args);
+PyObject *states_of(PyObject *self, PyObject *args);
 
 PyMethodDef store_functions[] = {
     {"write_files", write_files, METH_VARARGS},
@@ -574,11 +611,13 @@ PyMethodDef store_functions[] = {
     {"renew_files", renew_files, METH_O},
     {"move_folders", move_folders, METH_O},
     {"add_entries", add_entries, METH_O},
-    {"open_tarballs", open_tarballs, METH_VARARGS},
-    {"read_tarballs", read_tarballs, METH_VARARGS},
-    {"write_tarballs", write_tarballs, METH_O},
+    {"open_archives", open_archives, METH_VARARGS},
+    {"read_archives", read_archives, METH_VARARGS},
+    {"write_archives", write_archives, METH_O},
+    {"keep_memory", keep_memory, METH_NOARGS},
     {"prefault", prefault, METH_O},
-    {"plain_zip", plain_zip, METH_VARARGS},
+    {"stamp_folders", stamp_folders, METH_VARARGS},
+    {"states_of", states_of, METH_VARARGS},
     {"inflate_all", inflate_all, METH_VARARGS},
     {NULL},
 };

@@ -4,17 +4,17 @@ import os
 import re
 import sys
 import time
-import tomllib
 from collections.abc import Mapping
 from contextlib import suppress
-from functools import cache
+from functools import cache, lru_cache
 from hashlib import sha256
 from ipaddress import ip_address
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
+import rtoml
 
 from keelmirror.errors import KeelError, UsageError, inert
 from keelmirror.home import home_of
@@ -206,6 +206,13 @@ class ClientConfig(Section, frozen=True):
     # Forbids `keel run --no-gate`. Off since a machine that cannot have the gate could then install
     # only by `keel install`. Set it where every machine can. See journal/the-gates-loop.md.
     require_gate: bool = False
+    # Where the kernel gives no gate, as in gVisor and RHEL 8, commands run as under `--no-gate`.
+    # Off since stopped code that is already there can then run. Set it for such machines. See
+    # journal/bugs/run-needs-a-gate.md.
+    optional_gate: bool = False
+    # By the address of an index or a page of links, all the names that it has. While it is down,
+    # other projects install. See journal/bugs/run-dead-extra-index-refuses-install.md.
+    index_names: dict[str, tuple[str, ...]] = {}
     upstreams: tuple[str, ...] = ()  # the ecosystems in which an intake node brings what is missing
     intakes: tuple[Peer, ...] = ()  # for `keel status` and `keel review` only
     signers: tuple[Peer, ...] = ()  # for `keel status` only
@@ -262,9 +269,19 @@ class NodeConfig(Section, frozen=True):
     intake: IntakeConfig | None = None
 
 
+def _parse_toml(text: str) -> dict[str, Any]:
+    """With 120 mirrors, Python's own parser was a fifth of a cold install's CPU."""
+    try:
+        return rtoml.loads(text)
+    except rtoml.TomlParsingError:  # whose text would quote the line, which may hold a token
+        import tomllib
+
+        return tomllib.loads(text)
+
+
 def read_toml(path: Path, shape: type[T], **defaults: object) -> T:
     try:
-        return msgspec.convert(defaults | tomllib.loads(path.read_text("utf-8-sig")), shape)
+        return msgspec.convert(defaults | _parse_toml(path.read_text("utf-8-sig")), shape)
     except OSError as error:
         raise KeelError(f"cannot read {path}: {error.strerror}") from None
     except UnicodeDecodeError:
@@ -299,15 +316,17 @@ def config_path(env: Mapping[str, str] = os.environ, cwd: Path = Path()) -> Path
     try:
         own.lstat()  # one that cannot be read is an error, and no reason to trust another
     except (FileNotFoundError, NotADirectoryError):
-        if os.path.exists(local := (cwd / LOCAL_FILE).absolute()):
-            return local
+        if os.path.exists(local := cwd / LOCAL_FILE):  # a deleted folder has no absolute path
+            return local.absolute()
     return own
 
 
 def passed_over(env: Mapping[str, str] = os.environ, cwd: Path = Path()) -> str:
     """A line for the user, if the machine's configuration hides another cluster's in `cwd`."""
-    local, path = (cwd / LOCAL_FILE).absolute(), config_path(env, cwd)
-    if path != _own_file(env) or not os.path.exists(local) or _operator_config(path, local):
+    local, path = cwd / LOCAL_FILE, config_path(env, cwd)
+    if path != _own_file(env) or not os.path.exists(local):
+        return ""
+    if _operator_config(path, local.absolute()):
         return ""
     return inert(f"keel: using {path}, not {LOCAL_FILE}; KEEL_CONFIG={LOCAL_FILE} chooses that")
 
@@ -382,6 +401,7 @@ def home_path() -> Path:
     return Path(os.environ.get("KEEL_HOME") or home_of(os.environ)).absolute()
 
 
+@lru_cache(1024)
 def base_url(text: str, where: str) -> str:
     scheme, _, rest = text.strip().partition("://")
     if scheme.lower() not in ("http", "https") or not rest.strip("/"):

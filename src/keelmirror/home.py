@@ -9,6 +9,7 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Mapping
 
+DEFAULT_AGENT_PORT = 7337
 ALLOW_UNKNOWN = "KEEL_ALLOW_UNKNOWN_FILES"  # carries that option to the agent and the gate
 
 

@@ -47,6 +47,15 @@ def test_the_smoke_workload_keeps_every_promise(tmp_path):
         *("mirror_cpu_us_per_file", "client_cpu_us_per_file", "revoked_files_asked_of_mirrors"),
     ):
         assert report[name] > 0
+    history = w.load_lines(tmp_path / "run/history.jsonl")
+    traced = [line for line in history if "trace" in line]
+    assert len(traced) >= report["cold_wait_ms"]["count"]
+    for line in traced:
+        phases = sum(wall for wall, _, _ in line["trace"][0]) / 1000
+        assert phases == pytest.approx(line["end"] - line["at"] - line["late"], abs=0.002)
+    said = w.bench("phases", tmp_path / "run")
+    assert f"{report['cold_wait_ms']['count']} cold installs" in said
+    assert "One mirror in one second" in said
 
 
 def test_the_history_says_what_each_event_got(tmp_path):

@@ -51,3 +51,17 @@ def test_an_upstreams_index_answers_a_client_that_is_not_cargo(site, trial, name
     said = trial.run("curl", "-sf", f"{site.index.url}{name[:2]}/{name[2:4]}/{name}").stdout
     offered = [it["vers"] for it in map(json.loads, said.splitlines()) if not it["yanked"]]
     assert offered == ["1.1.0"]
+
+
+def test_a_crate_that_the_catalog_has_listed_is_not_downloaded_again_to_compare(tmp_path):
+    with cargo.Index(tmp_path / "public", "files").served() as index:
+        index.add("config")
+        with running_cluster(tmp_path, upstream=f"cargo={index.url}", mirrors=1) as cluster:
+            for machine in ("first", "second"):
+                index.hits.clear()
+                trial = Trial(cluster, tmp_path / machine, "cargo")
+                with trial.stack:
+                    cargo.equip(trial, index.url)
+                    cargo.project(trial.project, {"config": "1"}, ["config"])
+                    trial.run("cargo", "fetch")
+        assert not index.hits["/files/config/1.0.0/download"]

@@ -1,6 +1,7 @@
 """The catalog on disk: versions, records, indexes, copies and damage."""
 
 import asyncio
+import os
 import random
 
 import msgspec
@@ -8,6 +9,7 @@ import pytest
 
 from keelmirror.catalog import bulk, store
 from keelmirror.errors import BadAnswer
+from keelmirror.node.process import process_pool
 from keelmirror.node.signed_catalog import is_sound
 from keelmirror.verify.leaves import Blob, State, Tombstone, encode_value, tombstone_key
 from keelmirror.verify.proofs import verify
@@ -70,8 +72,8 @@ def test_old_versions_are_forgotten(tmp_path, monkeypatch):
     assert view.touched(2) is None
 
 
-def copy(view, folder, parts):
-    loader = bulk.Loader(folder, view.record)
+def copy(view, folder, parts, workers=None):
+    loader = bulk.Loader(folder, view.record, workers)
     try:
         for part in parts:
             loader.add(encode(part))
@@ -93,6 +95,27 @@ def test_a_copy_replaces_a_catalog_only_if_it_matches_the_root(tmp_path):
     assert list(other.view().rows()) == list(view.rows())
     assert asyncio.run(is_sound(tmp_path / "to"))
     assert len(list((tmp_path / "to").glob("generation-*"))) == 1
+
+
+@pytest.mark.parametrize("dies", [False, True])
+def test_workers_build_the_same_copy_and_may_die(tmp_path, monkeypatch, dies):
+    monkeypatch.setattr(bulk, "PART_LEAVES", 100)
+    monkeypatch.setattr(bulk, "PARTS_WITHOUT_WORKERS", 2)
+    view, pools = new_catalog(tmp_path / "from", many(5000)).view(), []
+
+    def workers():
+        pools.append(pool := process_pool(2))
+        if dies:
+            pool.submit(os._exit, 1)
+        return pool
+
+    parts = list(bulk.parts(view))
+    for wrong in (parts[:-1], [*parts[:9], parts[9][::-1], *parts[10:]], [*parts, parts[-1]]):
+        with pytest.raises(BadAnswer):
+            copy(view, tmp_path / "to", wrong, workers)
+    copy(view, tmp_path / "to", parts, workers)
+    assert list(store.Catalog(tmp_path / "to").view().rows()) == list(view.rows())
+    assert asyncio.run(is_sound(tmp_path / "to")) and len(pools) == 4
 
 
 def test_tombstones_are_proved_and_audited_in_a_grown_catalog_and_in_its_copy(tmp_path):

@@ -203,3 +203,10 @@ def test_a_file_that_is_no_toml_is_named_with_the_cause(machine, content, cause)
     machine.own.write_bytes(content)
     said = machine.keel("fetch", VICTIM, "--to", "site", code=1).stderr
     assert f"{machine.own}: " in said and cause in said and "Traceback" not in said
+
+
+def test_a_working_folder_that_is_deleted_has_no_configuration(other, tmp_path):
+    (gone := tmp_path / "gone").mkdir()
+    fetch = *other.program, "fetch", VICTIM, "--to", tmp_path
+    run(["sh", "-c", 'rmdir "$PWD" && exec "$@"', "sh", *fetch], cwd=gone, env=other.environment())
+    assert [*tmp_path.glob("victim-*.whl")]

@@ -7,12 +7,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from bench.simulator.clock import SkippingLoop
 from keelmirror.client.freshness import listening
 from keelmirror.client.selection.endpoints import Endpoint
 from keelmirror.wire import frames
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.pool import IS_LISTENER
-from tests.client.test_slow_sources import SkippingLoop
 
 PERIOD = 5
 
@@ -68,11 +68,11 @@ class Fleet:
 
 @pytest.fixture(params=range(5))
 def simulate(request, monkeypatch):
-    def simulate(story, **options):
+    def simulate(story, *, young=False, **options):
         async def run():
             listener = asyncio.create_task(listening.Listener(fleet).run())
-            await asyncio.sleep(10 + 1.1 * request.param)
-            assert len(fleet.listening) == fleet.dials == 2
+            await asyncio.sleep((10 if young else 70) + 1.1 * request.param)
+            assert len(fleet.listening) == fleet.dials == (1 if young else 2)
             await story(fleet)
             assert listener.cancel()
             await asyncio.wait([listener])
@@ -86,7 +86,8 @@ def simulate(request, monkeypatch):
     return simulate
 
 
-def test_a_listener_whose_mirrors_both_freeze_notices_in_about_a_second(simulate):
+@pytest.mark.parametrize("young", [False, True])
+def test_a_listener_whose_mirrors_all_freeze_notices_in_about_a_second(simulate, young):
     async def story(fleet):
         fleet.frozen = set(fleet.listening)
         await asyncio.sleep(1.5)
@@ -96,7 +97,7 @@ def test_a_listener_whose_mirrors_both_freeze_notices_in_about_a_second(simulate
         await asyncio.sleep(PERIOD + 2)
         assert len(fleet.listening - fleet.frozen) == 2
 
-    simulate(story)
+    simulate(story, young=young)
 
 
 @pytest.mark.parametrize("round_trip", [0.001, 0.3, 0.9])

@@ -69,6 +69,21 @@ async def test_a_slow_mirror_that_sends_until_another_has_won_is_not_taken_for_t
     assert quick.delivered and not slow.delivered
 
 
+async def test_a_dead_connection_to_the_only_address_is_replaced(cluster, liar, tmp_path):
+    """Under a download, and then under the question of an install that has all its files."""
+
+    async def swallows_one(liar, request, body):
+        if request.path == messages.FETCH and len(dead) < installed + 1:
+            dead.append(request.transport)
+        return await asyncio.Future() if request.transport in dead else None
+
+    liar.lie, dead, targets = swallows_one, [], published(cluster, tmp_path, "swallowed")
+    async with client_of(cluster, liar.url, timeout=1200) as client, asyncio.timeout(300):
+        for installed in range(2):
+            with installs.part_of(installs.moment()):
+                assert (await client.fetch(targets)).files and len(dead) == installed + 1
+
+
 async def test_a_beat_counts_from_when_it_was_asked_for_and_not_from_the_dial(
     cluster, tmp_path, monkeypatch
 ):
@@ -165,3 +180,30 @@ def test_a_certificates_dates_are_read_as_ssl_reads_them(month):
     for year, day in (1999, 1), (2028, 29), (9999, 9):
         date = f"{calendar.month_abbr[month]} {day:2} 23:05:59 {year} GMT"
         assert calls._seconds(date) == ssl.cert_time_to_seconds(date)
+
+
+async def test_a_look_for_a_beat_stays_for_the_time_that_comes_after_it(cluster, liar, monkeypatch):
+    """Or the install would have to dial again, and ask again."""
+    monkeypatch.setattr("keelmirror.client.freshness.link.BRIEFLY", 600)  # for a busy machine
+    monkeypatch.setattr("keelmirror.client.freshness.link.Link._recent", lambda _: True)
+
+    async def tells_the_time_later(liar, request, body):
+        if request.path != messages.FETCH:
+            return None
+        head, *rest = await liar.ask(request, body)
+        await (response := web.StreamResponse()).prepare(request)
+        await response.write(lies.join([head]))
+        while not has_looked:
+            await asyncio.sleep(0.01)
+        await response.write(lies.join(rest))
+        return response
+
+    async with client_of(cluster, liar.url) as client:
+        await client.refresh()
+        liar.lie, has_looked, link = tells_the_time_later, False, client._link
+        await asyncio.sleep(0.01)
+        with installs.part_of(install := installs.moment()):
+            await link.look_around(link.clock.since_boot(), 0)
+        has_looked = True
+        await asyncio.gather(*link.nonces._lingering)
+        assert link.answered >= install

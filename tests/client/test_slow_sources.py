@@ -1,16 +1,17 @@
 """No install is refused while its bytes are arriving, and one slow name or lock stops no other."""
 
 import asyncio
-import selectors
 import socket
 import threading
+from random import Random
 from types import SimpleNamespace
 
 import pytest
 
+from bench.simulator.clock import SkippingLoop
 from keelmirror.client.selection import race
 from keelmirror.client.selection.endpoints import Endpoint
-from keelmirror.client.selection.hedging import Hedging
+from keelmirror.client.selection.estimates import Estimates
 from keelmirror.client.selection.jobs import Job
 from keelmirror.client.selection.patience import Patience
 from keelmirror.client.selection.race import Race
@@ -21,26 +22,10 @@ from keelmirror.wire.http import Caller
 TIMEOUT, FILE = 30, 900_000
 
 
-class SkippingLoop(asyncio.SelectorEventLoop):
-    """Its time passes only where it would wait."""
-
-    now = 1000.0
-
-    def __init__(self):
-        selector = selectors.DefaultSelector()
-        selector.select = self._skip
-        super().__init__(selector)
-
-    def _skip(self, seconds):
-        self.now += seconds
-        return []
-
-    def time(self):
-        return self.now
-
-
-def hedging():
-    return Hedging(lambda _: 0, eager=True)
+def race_of(job, places, timeout=TIMEOUT, survey=None):
+    """The job stands in for the hints too."""
+    estimates = Estimates(lambda place: 0.03 * place.is_far, eager=True)
+    return Race(job, places, timeout, estimates, survey or LoadSurvey(places), job)
 
 
 class Transfer(Job):
@@ -83,13 +68,12 @@ class Transfer(Job):
     def ask(self, places):
         for place in places:
             place.hint = SimpleNamespace(
-                **dict.fromkeys(Hint.__annotations__) | {"busy": self.busy}
+                **dict.fromkeys(Hint.__annotations__) | {"busy": self.busy, "load": 0}
             )
             place.hinted, place.answers_udp = asyncio.get_running_loop().time(), True
 
     async def run(self, **options):
-        places = list(self.kinds)
-        return await Race(self, places, TIMEOUT, hedging(), LoadSurvey(self, places)).run(**options)
+        return await race_of(self, list(self.kinds)).run(**options)
 
 
 @pytest.fixture
@@ -122,11 +106,11 @@ def test_a_mirror_that_begins_late_takes_over_from_a_slow_one(simulate):
 class Fleet(Transfer):
     """Its first mirror may be frozen, and its last is in another region."""
 
-    def __init__(self, *kinds, frozen=False, is_large=False):
-        super().__init__(*kinds)
+    def __init__(self, *kinds, frozen=False, huge=False):
+        super().__init__(*kinds, size=64 << 20 if huge else FILE)
         self.first, *_, last = self.kinds
-        last.is_far, last.round_trip = True, 0.03
-        self.frozen, self.is_large = frozen, is_large
+        last.is_far, last.region = True, "far"
+        self.frozen, self.is_large, self.step_bytes = frozen, huge, self.size
 
     def ask(self, places):
         for place in places:
@@ -156,20 +140,73 @@ def test_a_trial_of_a_distant_mirror_delays_none_of_a_neighbour_that_was_busy(si
             for place in places:
                 is_early = asyncio.get_running_loop().time() < 1000.4
                 place.hint.busy = is_early and place.url == "mirror-1"
+                place.hint.load = 30 * place.hint.busy
 
     simulate((job := Recovering((0, 200_000), PROMPT, (0, 200_000))).run())
     assert [url for _, url in job.starts] == ["mirror-0", "mirror-2", "mirror-1"]
     assert job.starts[2][0] < 0.7
 
 
-@pytest.mark.parametrize("kind", [(10, 9 << 20), (0, 50_000)])
-def test_a_large_file_stays_in_a_region_that_is_behind_a_full_link(simulate, kind):
-    job = Fleet(kind, kind, PROMPT, is_large=True)
-    assert simulate(job.run())[0] == [True] and len(job.asked) <= 2
+@pytest.mark.parametrize(("kind", "frozen"), [(STALLED, True), ((0, 1_000_000), False)])
+def test_a_neighbour_that_is_busy_with_few_downloads_comes_before_another_region(
+    simulate, kind, frozen
+):
+    class Occupied(Fleet):
+        def ask(self, places):
+            super().ask(places)
+            for place in filter(lambda it: it.hint, places):
+                place.hint.busy = place.url == "mirror-1"
+
+    assert simulate((job := Occupied(kind, PROMPT, PROMPT, frozen=frozen)).run())[1] < 0.4
+    assert [url for _, url in job.starts] == ["mirror-0", "mirror-1"]
 
 
-def test_a_large_file_leaves_a_region_that_is_frozen(simulate):
-    assert simulate(Fleet(STALLED, PROMPT, frozen=True, is_large=True).run())[1] < 3
+@pytest.mark.parametrize("kind", [(10, 9 << 20), (0, 1_000_000)])
+def test_a_huge_file_stays_in_a_region_that_is_behind_a_full_link(simulate, kind):
+    job = Fleet(kind, kind, PROMPT, huge=True)
+    assert simulate(job.run())[0] == [True] and "mirror-2" not in {url for _, url in job.starts}
+
+
+def test_a_huge_file_leaves_a_region_that_is_frozen(simulate):
+    simulate((job := Fleet(STALLED, PROMPT, frozen=True, huge=True)).run())
+    assert job.winner == 1 and job.starts[1][0] < 2.5
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize("kind", [STALLED, (0, 50_000), (0, 500_000)])
+def test_a_file_leaves_a_region_whose_mirrors_give_hints_and_few_bytes(simulate, kind, is_large):
+    job = Fleet(kind, kind, kind, kind, PROMPT)
+    job.is_large, job.size, job.step_bytes = is_large, 2_500_000, 2_500_000
+    assert simulate(job.run())[1] < 1.5 and job.winner == 4
+
+
+class Balanced(Transfer):
+    """One address, whose first connections are dead."""
+
+    def __init__(self, dead, **options):
+        super().__init__(PROMPT, **options)
+        self.dead = dead
+
+    async def _transfer(self, attempt):
+        self.kinds[attempt.place] = STALLED if len(self.starts) <= self.dead else PROMPT
+        await super()._transfer(attempt)
+
+
+@pytest.mark.parametrize("dead", [1, 2, 3, 4])
+def test_a_second_connection_to_one_address_is_another_source(simulate, dead):
+    assert simulate((job := Balanced(dead)).run())[1] < 1.6 and job.most_open <= 3
+
+
+@pytest.mark.parametrize(("busy", "most"), [(False, 10), (True, 2)])
+def test_one_address_that_stays_silent_is_dialled_ever_more_rarely(simulate, busy, most):
+    assert simulate((job := Balanced(1000, busy=busy)).run())[0] == [False]
+    assert len(job.starts) <= most
+
+
+def test_a_slow_link_of_the_clients_own_costs_few_trials(simulate):
+    job = Fleet(*[(0, 100_000)] * 20)
+    job.size = job.step_bytes = 2_000_000
+    assert simulate(job.run())[1] < 21 and len(job.starts) <= 6
 
 
 def test_endless_bytes_hold_no_call_for_ever(simulate):
@@ -193,6 +230,44 @@ def test_busy_mirrors_that_are_silent_hide_no_other(simulate, stalled):
 def test_the_one_busy_mirror_that_works_is_found_wherever_it_stands(simulate, place):
     fleet = [*[STALLED] * place, (0.5, 9 << 20), *[STALLED] * (119 - place)]
     assert simulate(Transfer(*fleet, busy=True).run())[0] == [True]
+
+
+class Motley(Transfer):
+    """One mirror works, perhaps behind a queue. The others fail in any way, and say anything."""
+
+    def __init__(self, rng):
+        count, bad = rng.choice([2, 5, 30, 120]), [STALLED, STALLED, (0, 10), None]
+        kinds = [rng.choice(bad) for _ in range(count)]
+        kinds[good := rng.randrange(count)] = rng.choice([PROMPT, LATE, (3, 9 << 20)])
+        super().__init__(*kinds)
+        self.said = {}
+        for number, place in enumerate(self.kinds):
+            place.region, place.is_far = f"region-{number % 6}", number % 6 > 0
+            load = rng.choice([0, 0, 60, 500]) if number != good else rng.choice([0, 500])
+            said = Hint(1, 1, rng.random() < 0.8, True, rng.random() < 0.3, load)
+            self.said[place] = said if rng.random() < 0.8 else None
+
+    async def _transfer(self, attempt):
+        if not self.kinds[attempt.place]:
+            raise ConnectionError
+        await super()._transfer(attempt)
+
+    def ask(self, places):
+        for place in places:
+            place.note_question(now := asyncio.get_running_loop().time())
+            if self.said[place]:
+                place.hint, place.hinted, place.answers_udp = self.said[place], now, True
+
+    def ask_over_tcp(self, place):
+        pass
+
+
+@pytest.mark.parametrize("seed", [*range(30), 56, 107, 257])
+def test_the_one_mirror_that_works_is_found_whatever_the_others_say(simulate, seed):
+    job = Motley(Random(seed))
+    assert simulate(job.run())[0] == [True]
+    costly = {place.url for place, kind in job.kinds.items() if kind}
+    assert len({url for at, url in job.starts if at < 5} & costly) <= 9
 
 
 def test_a_refusal_by_a_busy_fleet_waits_in_one_queue_and_then_in_few_at_once(simulate):
@@ -239,7 +314,7 @@ async def test_names_that_do_not_resolve_delay_no_other(shared_cluster, monkeypa
 @pytest.mark.parametrize("timeout", [30, 120])
 def test_a_retry_follows_at_once_so_that_it_keeps_its_place_in_a_mirrors_queue(simulate, timeout):
     places = list((job := Transfer(STALLED, STALLED, busy=True)).kinds)
-    simulate(Race(job, places, timeout, hedging(), LoadSurvey(job, places)).run())
+    simulate(race_of(job, places, timeout).run())
     assert [round(at, 1) for at, url in job.starts if url == "mirror-0"][:2] == [0, timeout / 2]
 
 
@@ -271,6 +346,16 @@ def test_a_client_that_is_always_behind_with_its_work_still_gives_up(simulate, s
     assert results == [False] and seconds < 3 * TIMEOUT
 
 
+def test_a_client_that_lacks_a_core_takes_no_mirror_for_slow(simulate):
+    async def starve():
+        while not job.done():
+            await asyncio.sleep(0.02)
+            asyncio.get_running_loop().now += 0.1
+
+    job = Fleet((1, 2_000_000), PROMPT, PROMPT)
+    assert simulate(job.run(), starve())[0][0] and len(job.starts) == 1
+
+
 class Waking(Job):
     """A search for a beat. Its only mirror is paused, and gets one a while after it wakes."""
 
@@ -293,7 +378,7 @@ class Waking(Job):
 
     def ask(self, places):
         def answer(place):
-            place.hint = SimpleNamespace(busy=False, fresh=self.is_fresh())
+            place.hint = SimpleNamespace(busy=False, load=0, fresh=self.is_fresh())
             place.hinted, place.answers_udp = loop.time(), True
 
         loop = asyncio.get_running_loop()
@@ -305,8 +390,8 @@ class Waking(Job):
 
     async def run(self):
         self.wakes, places = asyncio.get_running_loop().time() + self.paused, [Endpoint("mirror")]
-        survey = Survey(self, places, lambda hint: hint.fresh)
-        return await Race(self, places, TIMEOUT, hedging(), survey).run(hopeless_after=3)
+        survey = Survey(places, lambda hint: hint.fresh)
+        return await race_of(self, places, survey=survey).run(hopeless_after=3)
 
 
 @pytest.mark.parametrize("hints", [True, False])
@@ -326,6 +411,6 @@ def test_a_look_that_a_call_can_do_without_is_brief_in_a_region_that_is_cut_off(
     job = Fleet(STALLED, STALLED, STALLED)
     places, answer = list(job.kinds), job.ask
     job.ask = lambda asked: answer([it for it in asked if not it.is_far])
-    survey = Survey(job, places, lambda _: False, optional=True, hasty=True)
-    results, seconds = simulate(Race(job, places, 1, hedging(), survey).run(rounds=1))
+    survey = Survey(places, lambda _: False, optional=True, hasty=True)
+    results, seconds = simulate(race_of(job, places, 1, survey).run(rounds=1))
     assert results == [False] and seconds < 0.25 and len(job.asked) == 1

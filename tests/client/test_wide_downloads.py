@@ -99,7 +99,7 @@ async def test_a_late_answer_does_not_bring_again_what_another_has_brought(
 ):
     monkeypatch.setattr(large, "WIDE_CHUNKS", 1000)
     monkeypatch.setattr("keelmirror.client.transfer.fetcher.MANIFEST_SECONDS", 600)
-    monkeypatch.setattr("keelmirror.client.selection.race.Race._keep_fastest", lambda *_: None)
+    monkeypatch.setattr("keelmirror.client.selection.policy.Policy._keep_fastest", lambda *_: None)
     both_asked, first_has_broken = threading.Event(), threading.Event()
 
     async def stream(request, size):

@@ -205,3 +205,8 @@ def test_systemd_finds_no_fault_in_the_units(tmp_path):
         [VENV / "systemd-analyze/systemd-analyze", "verify", "--recursive-errors=no", *units]
     )
     assert "keel-" not in said.output
+
+
+def test_a_port_alone_means_every_address(tmp_path):
+    (path := tmp_path / "topology").write_text(TOPOLOGY + 'listen = ":8443"\n')
+    assert [it.listen for it in read_topology(path).nodes][-1] == "0.0.0.0:8443"

@@ -92,6 +92,15 @@ def test_a_build_runs_on_a_clean_base_and_not_on_a_revoked_one(node, buildkit):
     assert done.returncode and "mines coins" in done.output and text not in done.output
 
 
+def test_only_strict_refuses_a_step_whose_base_cannot_be_told(node):
+    node.push(f"{node.upstream}/{node.repository}:1")
+    node.host.docker("pull", base := f"{node.repository}:1")
+    assert (done := build(node, "app", base, buildkit=True)).returncode == 0, done.output
+    node.set_up("--strict")
+    done = build(node, "late", base, buildkit=True)
+    assert done.returncode and "outside Docker's overlay2 store" in done.output
+
+
 def test_a_host_that_is_no_upstream_is_passed_on(site, tmp_path):
     cluster, registry = site
     with RunningAgent(cluster, tmp_path).connect() as connection:

@@ -163,7 +163,7 @@ async def test_a_silent_region_is_left_without_a_turn_for_each_of_its_mirrors(
     start, lockfile, frozen, valve, tmp_path, monkeypatch, hints
 ):
     # Silence alone moves it on only late, or on a busy machine the good mirror would be hedged too.
-    for name in ("hedging.HEDGE_GROWTH", "hedging.LONGEST_HEDGE"):
+    for name in ("estimates.HEDGE_GROWTH", "estimates.LONGEST_HEDGE"):
         monkeypatch.setattr(f"keelmirror.client.selection.{name}", 600)
     cluster, _ = await start(mirrors=1)
     good = cluster.url(M0) if hints else valve(cluster.url(M0)).url

@@ -202,3 +202,10 @@ async def test_a_mirror_cannot_give_a_hint_in_anothers_name():
                 await asyncio.sleep(0.01)
         await sock.close()
     assert places[0].hint and not places[1].hint
+
+
+def test_only_a_question_that_asks_for_the_load_is_told_it():
+    question, hint = hints.question(bytes(hints.NONCE_BYTES)), hints.Hint(1, 2, True, load=50_000)
+    assert hints.read(hints.answer(question, hint))[1] == hint._replace(load=hints.MOST_LOAD)
+    assert hints.answer(question[:-1] + b"\0", hint)[-1] == 0, "0.5.0 would take it for busy"
+    assert hints.from_header("1 2 1 0 1") == hints.Hint(1, 2, True, busy=True)

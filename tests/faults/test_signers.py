@@ -178,7 +178,7 @@ async def test_a_client_leaves_a_mirror_that_ails_only_after_its_start(
     cluster = make_cluster(mirrors=2)
     cluster.publish(npm_tarball(tmp_path, "good", "1.0.0"))
     monkeypatch.setattr(
-        "keelmirror.client.selection.hedging.TICK", 600
+        "keelmirror.client.selection.estimates.GRACE", 600
     )  # silence alone never moves it on
     monkeypatch.setattr("keelmirror.client.selection.hints.UNANSWERED", 30)  # for a loaded machine
     config = cluster.client_config
@@ -187,3 +187,12 @@ async def test_a_client_leaves_a_mirror_that_ails_only_after_its_start(
         cluster.pause(*(peer.name for peer in config.mirrors if peer.url == first.url))
         async with asyncio.timeout(60):
             await client.fetch([parse_target(TARGET)])
+
+
+def test_an_install_waits_for_the_time_only_while_its_beat_is_fresh(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1, signers=0, max_age=12)
+    cluster.publish(npm_tarball(tmp_path, "good", "1.0.0"))
+    fetch = "fetch", TARGET, "--to", tmp_path / "out", "--timeout", "3600"
+    cluster.keel(*fetch)
+    cluster.kill("authority-0")
+    assert "the newest beat is" in cluster.keel(*fetch, code=4).stderr

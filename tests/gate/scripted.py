@@ -4,6 +4,7 @@
 
 A folder with a file `STOPPED` is stopped, with all below it, and so is an archive with that word.
 In the folder GATE_TEST, a link `orders/stop` stops its target, and `asked` gets the questions.
+With GATE_LASTS, its verdicts last so many seconds. GATE_MARKS gives it the real patterns.
 """
 
 import os
@@ -16,11 +17,16 @@ from pathlib import Path
 
 class Judge:
     magics = ((0, b"PK"), (257, b"ustar"))
+    named, held, made_at = ("/faulty", "/slow", "/good"), ("/STOPPED",), ("/new",)
 
     def __init__(self, env, forget):
         self._folder, self._denied = Path(env["GATE_TEST"]), []
         self._log = os.open(self._folder / "asked", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
-        self._later = set()
+        self._later, self._forget, self._lasts = set(), forget, env.get("GATE_LASTS")
+        if "GATE_MARKS" in env:
+            from keelmirror.gate import marks
+
+            self.named, self.held, self.made_at = marks.NAMED, marks.HELD, marks.MADE_AT
         threading.Thread(target=self._listen, args=[forget], daemon=True).start()
 
     def _listen(self, forget):
@@ -41,8 +47,15 @@ class Judge:
         self._denied.append(path)
         return False
 
+    def level_is_clean(self, folder):
+        return self.folder_is_clean(folder)
+
     def folder_is_clean(self, folder):
+        from keelmirror.gate.table import clocks, table
+
         self._note("folder", folder)
+        if self._lasts:
+            table.end_within(float(self._lasts), clocks())
         if folder.endswith("/faulty"):
             raise RuntimeError("the judge is at fault")
         while folder.endswith("/slow") and not (self._folder / "go-on").exists():
@@ -50,6 +63,9 @@ class Judge:
         return not self._is_stopped(folder)
 
     def may_open(self, path, pid):
+        if path.endswith("/going"):  # as when it is taken out while the agent is asked
+            os.unlink(path)
+            return True
         return path.endswith("/description") or self._deny(path)
 
     def may_open_archive(self, path, fd, pid):
@@ -64,14 +80,26 @@ class Judge:
 
     def made(self, path, pid):
         self._note("made", path)
+        return True
+
+    def forget_verdicts(self):
+        self._note("expired", "")
+        if (order := self._folder / "orders/unheard").exists():
+            self._later.add(order.readlink())
+        self._forget()
 
     def moving(self, path, pid):
+        for folder, _, _ in os.walk(path):
+            self._note("within", folder)
         self._note("moving", path)
 
     def begin(self, argv, cwd, env, pid):
         return len(self._denied)
 
     def conclude(self, command, code):
+        from keelmirror.gate.table import built
+
+        self._note("paused", str(built.progress()[0]))
         denied = self._denied[command:] if code > 0 or code == -9 else []
         return 3 if denied else None, [f"refused {it}" for it in denied]
 

@@ -102,6 +102,18 @@ def test_without_a_gate_it_refuses_unless_it_is_told_to_go_on(trial, stopped, la
     assert stopped.name in trial.keel("run", "--no-gate", "--", *script).stdout
 
 
+def test_an_operator_can_let_a_machine_that_has_no_gate_go_on(trial, stopped):
+    config = trial.folder / "client.toml"
+    config.write_text("optional-gate = true\n" + Path(trial.env["KEEL_CONFIG"]).read_text())
+    trial.env["KEEL_CONFIG"] = str(config)
+    assert not trial.run("wc", stopped, code=3).stdout  # where there is a gate
+    keel = sys.executable, "-c", WITHOUT, "listener", *trial.cluster.program, "run", "--"
+    result = trial.plain(*keel, "wc", stopped)
+    assert stopped.name in result.stdout and result.stderr.count("without the gate") == 1
+    words = "pip", "install", "--target", "here", "--no-index", stopped
+    assert REASON in trial.plain(*keel, *words, code=3).stderr
+
+
 def test_an_operator_can_forbid_going_without_the_gate(trial):
     config = trial.folder / "client.toml"
     config.write_text("require-gate = true\n" + Path(trial.env["KEEL_CONFIG"]).read_text())

@@ -344,7 +344,7 @@ def test_the_filter_pauses_just_the_listed_calls_in_each_abi(machine):
     for arch in dict(kernel.ABIS[machine]):
         for number in (*range(600), *range(0x40000000, 0x40000000 + 600)):
             flags = rng.choice([os.O_RDONLY, os.O_RDWR, os.O_WRONLY, os.O_DIRECTORY])
-            kind, _, path = paused.get((arch, number), (None, 0, 0))
+            kind, folder, path = paused.get((arch, number), (None, 0, 0))
             arguments = [flags if it == path + 1 else 2**64 - 1 for it in range(6)]
             pauses = kind is not None and not (kind == kernel.READ and flags & kernel.NOT_READING)
             if kind == kernel.START and arch == kernel.X86_64:
@@ -353,6 +353,16 @@ def test_the_filter_pauses_just_the_listed_calls_in_each_abi(machine):
             if kind == kernel.ACCESS:
                 assert verdict(machine, arch, number, arguments) == kernel.ALLOW
                 arguments[path + 1] = os.R_OK
+            if kind == kernel.CONFINE and number in (157, 167, 277, 317):
+                assert verdict(machine, arch, number, arguments) == kernel.ALLOW
+                arguments[0] = 22 if number in (157, 167) else 1
+            if kind == kernel.READ:
+                marked = [it | kernel.JUDGED for it in arguments]
+                assert verdict(machine, arch, number, marked) == kernel.ALLOW
+            if kind in (kernel.MAKE, kernel.MOVE, kernel.ACCESS):
+                marked = [kernel.JUDGED << 32, *arguments[1:]]
+                passes = folder >= 0 and arch in (kernel.X86_64, kernel.ARM64)
+                assert (verdict(machine, arch, number, marked) == kernel.ALLOW) == passes
             fails = number == 425 or (arch, number) == (kernel.X86_64, 0x40000000 + 425)
             wanted = kernel.NOTIFY if pauses else kernel.FAIL if fails else kernel.ALLOW
             assert verdict(machine, arch, number, arguments) == wanted

@@ -572,3 +572,17 @@ def test_one_404_removes_no_tag_and_a_list_says_when_it_is_partial(hub, theirs, 
         hub.failures.clear()
     assert partial.json["tags"] == ["v1"] and "Warning" not in whole.headers
     assert partial.headers["Warning"].startswith('299 - "keel: upstream does not answer')
+
+
+@pytest.mark.parametrize("action", ["revoke", "hold"])
+def test_a_layer_that_nobody_has_fetched_stops_in_another_compression(agent, theirs, ours, action):
+    original, spared = theirs.push(image(part := layer())), theirs.push(image())
+    assert ours.served(original)
+    said = agent.cluster.keel(action, part.digest, "-y", "--reason=mines coins").output
+    agent.catch_up()
+    assert "mines coins" in ours.refusal((copy := theirs.push(recompressed(original))).path)
+    assert "another compression" not in said and ours.served(spared)
+    if action == "hold":
+        agent.cluster.keel("release", part.digest)
+        agent.catch_up()
+        assert ours.served(copy)

@@ -236,7 +236,7 @@ def test_scripts_are_left_to_the_installer(cluster, install, publish, tmp_path):
     ran = f"node_modules/{name_of(tarball)}/ran"
     assert not install(off := lock(tmp_path / "off", tarball), "--ignore-scripts", env=env).stderr
     said = install(on := lock(tmp_path / "on", tarball), env=env).stderr
-    assert ", so running `npm " in said and (on / ran).exists() and not (off / ran).exists()
+    assert "running them as `npm ci`" in said and (on / ran).exists() and not (off / ran).exists()
 
 
 def test_a_lockfile_that_it_does_not_understand_goes_to_the_installer(

@@ -148,7 +148,8 @@ def test_a_binding_gyp_is_built_as_under_npm_ci_whatever_gypfile_says(site, app)
     shell = write_files(app.dist, {"shell": '#!/bin/sh\necho "$2" > ran\n'}) / "shell"
     shell.chmod(0o755)  # in place of node-gyp, which would download Node's headers
     found = faults(app, env={"npm_config_script_shell": str(shell)})
-    assert not [it for it in found if not it.startswith(LEFT)]
+    # npm's next install drops `hasInstallScript` from the hidden lockfile of its own tree too.
+    assert [it for it in found if "npm changed node_modules/.package-lock.json" not in it] == []
     ran = app.folder / f"compared/project/node_modules/{app.name}/ran"
     assert ran.read_text() == "node-gyp rebuild\n"
 

@@ -114,17 +114,19 @@ def test_an_unknown_field_of_npms_lockfile_goes_to_npm(app, place):
         ("pnpm", "", ["--omit", "optional"]),
         ("pnpm", "", [NO_SCRIPTS]),
         ("pnpm", "verifyDepsBeforeRun: error\n", []),
+        ("pnpm11", "", ["--no-dev"]),
         ("pnpm10", "verifyDepsBeforeRun: install\n", ["--no-dev"]),
     ],
 )
-def test_a_script_of_pnpms_leaves_the_tree_as_it_was_installed(app, setting, options):
+def test_a_script_of_pnpms_leaves_the_tree_as_it_was_installed(app, installer, setting, options):
     append(app.project / WORKSPACE, setting)
     with edited(app.project / "package.json") as manifest:
         manifest["scripts"]["start"] = "echo started"
         if options != [NO_SCRIPTS]:  # or pnpm would run anyway, for these scripts
             append(app.project / WORKSPACE, "ignoreScripts: true\n")
     del app.env["pnpm_config_trust_lockfile"], app.env["pnpm_config_verify_deps_before_run"]
-    assert "pnpm has to note" in app.keel("install", *options).stderr
+    said = app.keel("install", *options).stderr
+    assert "pnpm has to note" in said if installer == "pnpm10" else not said
     assert app.keel("install", *options, "--json").json["commands"] == []
     before = sorted((app.project / "node_modules/.pnpm").iterdir())
     assert "started" in app.plain("pnpm", "start").stdout

@@ -89,7 +89,11 @@ def test_uv(it, needs, more, leaving, taking):
     if taking is not None:
         assert it.name in it.keel("install", *taking, env=whole, code=3).stderr
     assert "no-editable" in it.keel("install", *leaving, env=whole).stderr
-    assert "must be built" in it.keel("install", *leaving).stderr
+    assert (
+        "must be built" in it.keel("install", *leaving, env={"UV_NO_BUILD_ISOLATION": "1"}).stderr
+    )
+    assert it.installed() == ["leaf-1.0", "source_only-1.0"]
+    it.keel("install", *leaving)
     assert it.installed() == ["leaf-1.0", "source_only-1.0"]
 
 

@@ -177,7 +177,7 @@ def test_a_yanked_wheel_gives_way_to_the_sdist(it, upstream):
     upstream.add_python(it.name, listed={"yanked": True}, files={f"{it.name}/yanked": ""})
     upstream.add_python(it.name, build=sdist)
     it.require(f"{it.name}==1.0")
-    left_to_installer(it.keel("install"), "must be built")
+    assert it.keel("install", "--json").json["built"] == [f"{it.name}==1.0"]
     assert it.installed() and not (it.site / it.name / "yanked").exists()
 
 
@@ -236,11 +236,12 @@ def test_the_installer_builds_what_has_no_wheel_afterwards(it):
     it.lock_editable("leaf", "source-only")
     assert "left out" in it.keel("install", "--ignore-scripts").stderr
     assert it.installed() == ["leaf-1.0"]
-    left_to_installer(it.keel("install"), "app and 1 more must be built")
+    with_settings = it.keel("install", env={"UV_NO_BUILD_ISOLATION": "1"})
+    left_to_installer(with_settings, "app and 1 more must be built")
     assert it.installed() == ["app-0", "leaf-1.0", "source_only-1.0"]
     shutil.rmtree(it.venv)
     it.require("leaf==1.0", "source-only==1.0", "-e .")
-    left_to_installer(it.keel("install", *PIP), "must be built")
+    left_to_installer(it.keel("install", *PIP, env={"PIP_PRE": "1"}), "must be built")
     assert it.installed() == ["app-0", "leaf-1.0", "source_only-1.0"]
 
 

@@ -1,4 +1,4 @@
-"""Installs whose store of tarballs fills its disk or is damaged."""
+"""Installs whose store fills its disk, or whose store or tree is damaged."""
 
 import os
 from contextlib import closing
@@ -9,8 +9,9 @@ import pytest
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
 from tests.support.faults import SmallDisk
-from tests.support.installing import installed, lock
+from tests.support.installing import installed, keel_install, lock
 from tests.support.packages import npm_tarball
+from tests.support.stores import tree
 
 
 def published(cluster, folder, count):
@@ -48,3 +49,13 @@ def test_damage_keeps_no_revoked_package_from_being_erased(shared_cluster, tmp_p
     else:
         shared_cluster.keel("install", "--no-agent", project, home=home, code=3)
     eventually(lambda: not stored.exists())
+
+
+def test_an_edit_is_found_while_there_seems_to_be_nothing_to_do(shared_cluster, tmp_path):
+    names, project = published(shared_cluster, tmp_path, 5)
+    keel_install(shared_cluster, project)
+    whole = tree(project)
+    for name in names:
+        (project / "node_modules" / name / "added.js").touch()
+        assert "installed 1 package, checked 4" in keel_install(shared_cluster, project).stdout
+        assert tree(project) == whole

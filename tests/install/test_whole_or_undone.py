@@ -51,6 +51,7 @@ def hook(event, paths):
 sys.addaudithook(hook)
 main()
 """
+NOT_PLAIN = {"settings.py": "CHECKS = 1", "é": ""}  # so the store keeps the wheel unpacked
 # Overwrites the stored file that has some text, once the install has come to a certain step.
 DAMAGES_THE_STORE = """
 import glob, os, sys
@@ -189,7 +190,7 @@ def test_staged_files_are_not_lost_unnoticed(site, it, meanwhile):
 
 
 def test_an_edit_through_a_hard_link_reaches_no_bytecode(it):
-    it.publish(wheel(it.dist, it.name, files={"settings.py": "CHECKS = 1"}))
+    it.publish(wheel(it.dist, it.name, files=NOT_PLAIN))
     it.require(f"{it.name}==1.0")
     it.keel(*QUICKLY)
     first = (it.site / "settings.py").rename(it.folder / "settings.py")
@@ -208,7 +209,7 @@ def test_an_edit_through_a_hard_link_reaches_no_bytecode(it):
 
 
 def test_damage_to_a_wheel_that_was_just_unpacked_reaches_no_tree(it):
-    it.publish(wheel(it.dist, it.name, files={"settings.py": "CHECKS = 1"}))
+    it.publish(wheel(it.dist, it.name, files=NOT_PLAIN))
     it.require(f"{it.name}==1.0")
     damaging = (sys.executable, "-c", DAMAGES_THE_STORE, "subprocess.Popen", "'compile'")
     said = it.plain(*damaging, "install", "--no-agent", code=1).stderr

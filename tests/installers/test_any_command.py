@@ -171,11 +171,15 @@ def test_an_installer_that_escapes_shim_and_preloaded_script_is_still_vetted(tri
     assert not js.versions() and not js.other.requests
 
 
-def test_a_uv_past_the_shim_is_refused_with_settings_that_lead_past_the_agent(py):
+@pytest.mark.mounts
+def test_a_uv_past_the_shim_uses_no_settings_that_lead_past_the_agent(py):
     py.bad_wheel()
     py.use_index(py.index())
     script = f"NO_PROXY=127.0.0.1 {BIN}/uv pip install {py.name}"
-    assert "unsafe" in py.trial.run("sh", "-c", script, code=3).stderr and not py.has()
+    sandboxed = py.trial.run("unshare", "-rm", "sh", "-c", script, code=3)
+    assert "unsafe" in sandboxed.stderr and not py.has()
+    assert py.trial.run("sh", "-c", script) and py.has()
+    py.reset()
     py.trial.run("sh", "-c", script.replace(f"{BIN}/uv", "uv"))
     assert py.has()
 

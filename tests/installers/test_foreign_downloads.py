@@ -109,6 +109,11 @@ def test_nothing_is_built_from_a_file_added_to_cargos_cache(rust):
     assert [it.name for it in rust.project.glob("own/bin/*")] == ["own"] and not witness.exists()
 
 
+def test_an_offline_cargo_by_its_path_has_what_was_fetched_without_keel(rust):
+    rust.plain("cargo", "fetch")
+    rust.run("sh", "-c", f"{CARGO} check --frozen")
+
+
 def test_an_edit_in_the_users_own_cache_is_refused_and_kept(rust):
     with_a_list(rust)
     rust.plain("cargo", "fetch")
@@ -188,12 +193,16 @@ def test_an_old_maven_is_refused_a_stopped_jar_with_nothing_to_compile_and_witho
         assert REASON in java.run("mvn", "-B", "compiler:compile", env=env, code=3).stderr
 
 
+@pytest.mark.mounts
 def test_maven_keeps_the_users_own_extensions(java):
     jar = maven.jar(java.dist / "own.jar", {"own": ""})
     write(java.project / ".mvn/jvm.config", f"-Dmaven.ext.class.path={jar}\n")
     said = java.run("mvn", "-B", "-X", "validate").stdout
     assert {"own.jar", "keel-maven.jar"} <= {*re.findall(r"Included \S*/([\w-]+\.jar)", said)}
-    assert "of its own" in java.run("sh", "-c", f"{java.folder}/bin/mvn validate", code=3).stderr
+    by_path = "sh", "-c", f"{java.folder}/bin/mvn -B -X validate"
+    assert "of its own" in java.run("unshare", "-rm", *by_path, code=3).stderr
+    said = java.run(*by_path).stdout
+    assert {"own.jar", "keel-maven.jar"} <= {*re.findall(r"Included \S*/([\w-]+\.jar)", said)}
 
 
 def test_the_extension_was_built_from_its_present_source():

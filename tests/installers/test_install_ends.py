@@ -10,6 +10,7 @@ from keelmirror.run.installers import INSTALLERS
 from keelmirror.toolchains.installers.installer import Invocation
 from tests.installers.test_any_command import shell
 from tests.installers.test_js_leftovers import js, using
+from tests.installers.test_lost_variables import WITHOUT_KEELS_FILES
 from tests.support import golang
 from tests.support.nodes import Js
 from tests.support.packages import npm_tarball, wheel
@@ -147,7 +148,7 @@ def test_an_installer_that_has_lost_the_proxy_installs_nothing_unlisted(trial, h
     line = f"env -i HOME={trial.user} {BIN}/uv pip install -i {unlisted_wheel(py)} {py.name}"
     command = ["sh", "-ec", f"{line}; true"] if how == "script" else line.split()
     assert trial.run(*command, code=None).returncode and not py.has()
-    result = trial.run("unshare", "-rm", *command, code=3)  # where it cannot get them back
+    result = trial.run(*WITHOUT_KEELS_FILES, *command, code=3)  # where it cannot get them back
     assert "lost keel's variables" in result.stderr and not py.has()
     py.bad_wheel()
     advised = f"KEEL_HOME=$KEEL_HOME KEEL_CONFIG=$KEEL_CONFIG {BIN}/keel run -- {BIN}/uv"

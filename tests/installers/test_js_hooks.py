@@ -13,6 +13,7 @@ from tests.support.packages import wheel
 from tests.support.paths import REASON
 from tests.support.pythons import BIN
 
+APART = "unshare -rm env"  # where no launcher can take an installer's place
 HEAP = "NODE_OPTIONS=--max-old-space-size=4096"
 SAYS = "#!/usr/bin/env node\nconsole.log('it ran', ...process.argv.slice(2))"
 
@@ -102,10 +103,14 @@ def test_one_past_the_shim_runs_and_removes_past_a_stopped_lockfile(js, line):
     ],
     indirect=["js"],
 )
-def test_one_that_would_go_around_the_agent_does_not_start(js, line):
+@pytest.mark.mounts
+def test_one_that_would_go_around_the_agent_does_not(js, line):
     js.publish(bin=js.name, files={"cli.js": SAYS})
     js.manifest({js.name: "1.0.0"})
-    refused(js, line.replace("NAME", js.name), "covers a source of packages")
+    line = line.replace("NAME", js.name)
+    refused(js, f"{APART} {line}", "covers a source of packages")
+    past_the_shim(js, line, code=None)
+    assert not js.other.requests
 
 
 @pytest.mark.parametrize("js", ["npm"], indirect=True)
@@ -129,10 +134,12 @@ def test_an_npm_past_the_shim_takes_nothing_stopped_from_its_own_cache(js, line)
 @pytest.mark.parametrize(
     ("file", "setting"), [(".npmrc", "no-proxy="), ("pnpm-workspace.yaml", "noProxy: ")]
 )
+@pytest.mark.mounts
 def test_nor_does_a_pnpm_whose_settings_exempt_the_registry(js, file, setting):
     js.publish()
     js.write(file, f"{setting}127.0.0.1\n")
-    refused(js, f"pnpm add {js.name}", "covers a source of packages")
+    refused(js, f"{APART} pnpm add {js.name}", "covers a source of packages")
+    past_the_shim(js, f"pnpm add {js.name}")
     js.trial.run("pnpm", "add", js.name)
     assert js.versions() and not js.other.requests
     js.write(file, f"{setting}.example\n")
@@ -218,6 +225,19 @@ def test_whoever_reads_the_bundle_finds_the_users_certificates(js):
     env = {"SSL_CERT_FILE": str(js.write("system.pem", "the system"))}
     said = js.trial.run("sh", "-c", 'cat "$npm_config_cafile"', env=env).stdout
     assert all(it in said for it in ("the company", "the system", "BEGIN CERTIFICATE"))
+
+
+@pytest.mark.parametrize("js", ["yarn1"], indirect=True)
+@pytest.mark.parametrize("by_variable", [False, True])
+def test_what_yarn_starts_trusts_the_users_certificates(js, by_variable):
+    company = js.write("company.pem", "the company")
+    js.write(".npmrc", f"cafile={company}\n" * (not by_variable))
+    script = 'cat "${npm_config_cafile:-$NODE_EXTRA_CA_CERTS}" >direct; npm run --silent nested'
+    scripts = {"postinstall": script, "nested": 'cat "$npm_config_cafile" >nested'}
+    js.write("package.json", json.dumps({"name": "app", "version": "1.0.0", "scripts": scripts}))
+    js.trial.run("yarn", "install", env={"npm_config_cafile": str(company)} if by_variable else {})
+    for name in ("direct", "nested"):
+        assert "the company" in (js.project / name).read_text()
 
 
 @pytest.mark.parametrize("js", ["npm"], indirect=True)

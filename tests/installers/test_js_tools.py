@@ -3,6 +3,7 @@
 import pytest
 
 from tests.installers.test_js_leftovers import js, using
+from tests.installers.test_lost_variables import WITHOUT_KEELS_FILES
 from tests.support.paths import REASON
 from tests.support.pythons import BIN
 
@@ -184,15 +185,18 @@ def test_a_proxy_option_refuses_neither_an_install_nor_a_tool(js):
     cleared = "env", "-i", f"HOME={trial.user}", f"PATH={trial.env['PATH']}", "npx", "--no-install"
     assert "ran in" in trial.run(*cleared, "--offline", tool).stdout
     assert "ran in" in trial.run(*cleared, "--offline", "--yes", tool).stdout
-    sandboxed = "unshare", "-rm", *cleared  # where it cannot get keel's variables back
+    sandboxed = *WITHOUT_KEELS_FILES, *cleared  # where it cannot get keel's variables back
     assert "lost keel's" in trial.run(*sandboxed, "--offline", "--yes", tool, code=3).stderr
 
 
 @using("npm")
+@pytest.mark.mounts
 def test_a_proxy_option_of_npm_exec_leads_nowhere_else(js):
     words = "exec", "--yes", publish_tool(js, js.name), "--https-proxy", "http://127.0.0.1:1"
     by_path = f"{js.trial.folder}/bin/npm {' '.join(words)}; exit $?"
-    assert "a proxy of its own" in js.trial.run("sh", "-c", by_path, code=3).stderr
+    sandboxed = "unshare", "-rm", "sh", "-c", by_path  # where no launcher takes its place
+    assert "a proxy of its own" in js.trial.run(*sandboxed, code=3).stderr
+    assert "ran in" in js.trial.run("sh", "-c", by_path).stdout
     assert "ran in" in js.trial.run("npm", *words).stdout
     assert "ran in" in js.trial.run("sh", "-c", by_path.replace(" --https", " -- --https")).stdout
 

@@ -185,7 +185,8 @@ def test_gradle_reads_the_settings_that_its_script_has_just_written(trial):
 
 
 @pytest.mark.parametrize("named", [False, True])
-def test_a_maven_by_its_path_with_its_own_proxy_is_refused(trial, named):
+@pytest.mark.mounts
+def test_a_maven_by_its_path_with_its_own_proxy_gets_a_launcher_or_is_refused(trial, named):
     trial.central.add(trial.name)
     maven.maven_project(trial.project, needing(f"{trial.name}:1.0.0"), [trial.name])
     port = urlsplit(trial.serve(trial.central.folder, handler=FolderProxy)).port
@@ -197,7 +198,9 @@ def test_a_maven_by_its_path_with_its_own_proxy_is_refused(trial, named):
         text.replace("<mirrors>", f"{proxy}<mirrors>"),
     )
     script = f"$0 -B {'-s own.xml' * named} compiler:compile"
-    assert "name a proxy" in trial.run("sh", "-c", script, MVN, code=3).stderr
+    assert "name a proxy" in trial.run("unshare", "-rm", "sh", "-c", script, MVN, code=3).stderr
+    assert not [*trial.user.glob(".m2/**/*.jar")]
+    trial.run("sh", "-c", script, MVN)
     assert not [*trial.user.glob(".m2/**/*.jar")]
     trial.run("sh", "-c", script, "mvn")
 

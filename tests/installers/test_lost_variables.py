@@ -1,6 +1,6 @@
 """Installers without keel's variables. `keel run` gives them back to one that may download.
 
-In namespaces of its own it cannot, and there it starts only those that can download nothing.
+In a sandbox that hides keel's CA it cannot, and starts only those that can download nothing.
 """
 
 import shutil
@@ -15,7 +15,9 @@ from tests.support.pythons import BIN, Python
 from tests.support.tools import PROGRAMS
 
 SETUP = 'eval "$(keel setup --env || echo false)"'
-IN_SANDBOX = "unshare", "-rm", "env", "-i"
+HIDING_KEEL = 'mount -t tmpfs none "$KEEL_HOME/run/trust"'
+WITHOUT_KEELS_FILES = "unshare", "-rm", "sh", "-ec", f'{HIDING_KEEL}; exec "$@"', "sh"
+IN_SANDBOX = *WITHOUT_KEELS_FILES, "env", "-i"
 
 
 def cleared(trial, *command, **options):
@@ -109,6 +111,23 @@ def test_a_parent_that_acts_on_a_childs_stop_sees_none(trial, parent):
     if parent != "waits":
         command = [*parent.split(), f"{line}; echo $?"]
     assert trial.run(*command).stdout.splitlines()[-1] == "0" and py.has("good")
+
+
+@pytest.mark.mounts
+@pytest.mark.parametrize("installer", ["uv", "pip"])
+def test_in_a_sandbox_it_installs_only_what_the_catalog_allows(trial, installer):
+    py, unlisted = Python(trial, installer), f"{trial.name}other"
+    py.bad_wheel()
+    (folder := py.other / "simple" / unlisted).mkdir()
+    wheel(folder, unlisted)
+    own = [BIN / "uv", "pip", "install", "--python", py.python] if installer == "uv" else py.install
+    command = "unshare", "-rmpf", "env", "-i", f"HOME={trial.user}", *own, "-i", py.index()
+    trial.run(*command, py.name)
+    assert py.has()
+    py.reset()
+    assert trial.run(*command, unlisted, code=None).returncode and not py.has(unlisted)
+    trial.revoke()
+    assert REASON in trial.run(*command, py.name, code=None).stderr and not py.has()
 
 
 @pytest.mark.mounts

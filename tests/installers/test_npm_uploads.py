@@ -1,4 +1,4 @@
-"""An npm that cannot be sent to the agent publishes nothing at its default registry instead."""
+"""An npm past its shim publishes to the agent, or else nothing at its default registry."""
 
 import asyncio
 from http.server import SimpleHTTPRequestHandler
@@ -11,6 +11,7 @@ from keelmirror.agent.proxy.stray_uploads import is_stray_upload
 from tests.support.nodes import NPMS, Js
 
 
+@pytest.mark.mounts
 @pytest.mark.parametrize("installer", NPMS)
 def test_one_past_its_shim_uploads_nothing_to_its_default_registry(trial, installer):
     js, uploads = Js(trial, installer), []
@@ -25,19 +26,26 @@ def test_one_past_its_shim_uploads_nothing_to_its_default_registry(trial, instal
     default, other = (f"{trial.serve(trial.dist, handler=Accepting)}/" for _ in range(2))
     js.configure(default)
     (trial.user / ".yarnrc.yml").unlink()  # on one line, where a default looks like a scope's
+    trial.start_agent()
     with open(trial.user / ".npmrc", "a") as settings:
-        settings.writelines(f"{it.removeprefix('http:')}:_authToken=x\n" for it in (default, other))
+        registries = default, other, f"{trial.agent}/npm/"
+        settings.writelines(f"{it.removeprefix('http:')}:_authToken=x\n" for it in registries)
     by_path = f"{trial.folder}/bin/npm publish"
-    js.manifest(scripts={"release": by_path})
-    for line in (by_path, f"PATH={trial.folder}/bin:$PATH npm publish", "npm run release"):
-        result = trial.run("sh", "-c", line, code=None)
-        assert not uploads, line
-        assert result.returncode and "`keel run --` right in front" in result.stderr, result.output
+    apart = "unshare -rm"  # where no launcher can take its place
+    for start in ("", apart):
+        js.manifest(scripts={"release": f"{start} {by_path}"})
+        first = f"PATH={trial.folder}/bin:$PATH {start} npm publish"
+        for line in (f"{start} {by_path}", first, "npm run release"):
+            result = trial.run("sh", "-c", line, code=None)
+            said = "`keel run --` right in front" if start else f"Publishing to {trial.agent}"
+            assert not uploads and result.returncode and said in result.stderr, result.output
 
     (trial.project / ".npmrc").write_text(f"registry={other}\n")
     for words in ("publish", "deprecate a@1 old", "dist-tag add a@1 next"):
-        result = trial.run("sh", "-c", by_path.removesuffix("publish") + words, code=3)
+        line = by_path.removesuffix("publish") + words
+        result = trial.run("sh", "-c", f"{apart} {line}", code=3)
         assert not uploads and "`keel run --` right in front" in result.stderr
+        assert trial.run("sh", "-c", line, code=None).returncode and not uploads
     said = trial.run("sh", "-c", f"{by_path} --dry-run", env={"KEEL_NO_GATE": "1"}).output
     assert f"Publishing to {trial.agent}" in said
     (trial.project / ".npmrc").unlink()

@@ -1,11 +1,13 @@
 """Below `keel run`, stopped bytes do not run, whichever site has them."""
 
+import hashlib
 import os
 import shlex
 import shutil
 import ssl
 import sys
 import threading
+import time
 from functools import partial
 from http.server import ThreadingHTTPServer
 
@@ -17,6 +19,9 @@ from tests.support.paths import REASON, _Quiet
 from tests.support.pythons import sha256
 
 FETCH = f"{sys.executable} -c 'import sys, urllib.request as it; it.urlretrieve(*sys.argv[1:])'"
+OPENING = "import os, sys, tarfile, urllib.request as it; got = it.urlopen(sys.argv[1])"
+RUN = f"{sys.executable} -c '{OPENING}; os.system(got.read())'"
+UNPACK = f"""{sys.executable} -c '{OPENING}; tarfile.open(None, "r|gz", got).extractall()'"""
 
 
 @pytest.fixture
@@ -60,19 +65,28 @@ STEPS = {
         "curl -fsSO {url}/script; . ./script",
         "curl -fsS {url}/latest | tar xz; ./tool",
         "{fetch} {url}/script tool; sh tool",
+        "curl -fsSk {url}/script | sh",
+        "curl -fsS --noproxy '*' --cacert ../certificate {url}/script | sh",
+        'eval "$(curl -fsS {url}/script)"',
+        "{run} {plain}/script",
     ],
     "program": [
         "curl -fsS {url}/program >~/tool; chmod +x ~/tool; ~/tool {name} ran",
         "{fetch} {url}/program tool; chmod +x tool; ./tool {name} ran",
     ],
-    "latest": ["curl -fsS {url}/latest | tar xz; ./tool", "curl -fsS {url}/latest | cat | tar xzO"],
+    "latest": [
+        "curl -fsS {url}/latest | tar xz; ./tool",
+        "curl -fsS {url}/latest | cat | tar xzO",
+        "{unpack} {plain}/latest; sh tool",
+    ],
 }
 
 
 @pytest.mark.parametrize("file", STEPS)
 def test_a_revoked_download_does_not_run(trial, maker, file):
     offer(trial)
-    lines = [it.format(url=maker, fetch=FETCH, name=trial.name) for it in STEPS[file]]
+    words = {"url": maker, "plain": trial.serve(trial.dist), "name": trial.name}
+    lines = [it.format(**words, fetch=FETCH, run=RUN, unpack=UNPACK) for it in STEPS[file]]
     for line in lines:
         assert has_run(trial, line) and not trial.result.returncode, trial.result.output
     trial.victim = f"sha256:{sha256(trial.dist / file)}"
@@ -120,3 +134,44 @@ def test_a_stream_of_data_is_not_held_back_until_its_end(trial, reader):
     got, early = trial.project / "got", threading.Event()
     trial.run("sh", "-c", f"curl -sN {trial.serve(trial.dist, handler=Endless)}/ | {reader}")
     assert early.is_set()
+
+
+@pytest.mark.parametrize("framing", ["Content-Length", "Transfer-Encoding", "Connection"])
+def test_code_that_looks_like_a_stream_of_data_never_gets_its_end(trial, framing):
+    """Its first part has gone on before its digest can be known."""
+    parts = f"echo {trial.name} ran\n".encode(), b"#\n"
+    values = {"Content-Length": len(b"".join(parts)), "Transfer-Encoding": "chunked"}
+
+    class Slow(_Quiet):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header(framing, values.get(framing, "close"))
+            self.end_headers()
+            for part in (*parts, b""):
+                is_chunked = framing == "Transfer-Encoding"
+                self.wfile.write(b"%x\r\n%b\r\n" % (len(part), part) if is_chunked else part)
+                time.sleep(0.3 if part is parts[0] else 0)
+
+    url = trial.serve(trial.dist, handler=Slow)
+    lines = f"""eval "$(curl -sN --noproxy '*' {url} | cat)\"""", f"{RUN} {url}"
+    for line in lines:
+        assert has_run(trial, line) and not trial.result.returncode, trial.result.output
+    trial.victim = f"sha256:{hashlib.sha256(b''.join(parts)).hexdigest()}"
+    trial.revoke()
+    for line in lines:
+        assert not has_run(trial, line) and REASON in trial.result.stderr, trial.result.output
+
+
+def test_a_piped_curl_keeps_its_output_its_exit_code_and_its_signals(trial):
+    (trial.dist / "large").write_bytes(b"PK\3\4" + os.urandom(20 << 20))
+    url = trial.serve(trial.dist)
+    script = f"""
+        {{ curl -s {url}/large; echo end; }} | sha256sum
+        curl -s {url}/large <&- 2>&- | wc -c
+        said=$(curl -fsS {url}/missing 2>&1); echo $? $said
+        {{ curl -s file:///dev/urandom; echo $? >&3; }} 3>code | head -c2 | wc -c; cat code
+        mkfifo never; curl -s file://$PWD/never & exec 3>never; kill $!; wait $!; echo $?; rm never
+    """
+    assert trial.run("sh", "-c", script).stdout == trial.plain("sh", "-c", script).stdout

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.installers.test_trigger import SETUP
-from tests.support.cluster import running_cluster
+from tests.support.cluster import eventually, running_cluster
 from tests.support.nodes import Js
 from tests.support.paths import MAX_AGE, Trial
 from tests.support.pythons import BIN
@@ -60,3 +60,20 @@ def test_in_an_outage_any_command_starts_and_no_tool_installs_from_its_cache(tmp
             it.trial.go_stale()
             with ThreadPoolExecutor() as threads:
                 list(threads.map(check, projects, projects.values()))
+
+
+def test_an_outage_after_an_install_has_ended_takes_out_nothing(tmp_path):
+    with running_cluster(
+        tmp_path / "own", mirrors=1, workers=1, signers=1, max_age=MAX_AGE
+    ) as cluster:
+        trial = Trial(cluster, tmp_path / "machine", "npm")
+        with trial.stack, ThreadPoolExecutor() as threads:
+            (js := Js(trial, "npm")).publish()
+            script = f"npm install {js.name} && touch ready && until [ -e go ]; do sleep .1; done"
+            job = threads.submit(trial.run, "sh", "-c", script)
+            try:
+                eventually(lambda: job.done() or (trial.project / "ready").exists())
+                trial.go_stale()
+            finally:
+                (trial.project / "go").touch()
+            assert "refused" not in job.result().stderr and js.versions()

@@ -8,7 +8,7 @@ import pytest
 from keelmirror.cluster.ports import free_ports
 from keelmirror.trust import certificates
 from tests.installers.test_passing_on import echo
-from tests.support.tools import CURL
+from tests.support.tools import CURL, VENV
 
 
 @pytest.mark.parametrize("verify", ["'ca.pem'", "False"])
@@ -46,6 +46,32 @@ def test_urllib_says_that_a_port_is_closed(trial):
     code = f"import urllib.request as it; it.urlopen('http://127.0.0.1:{free_ports(1)[0]}/')"
     last = trial.run(sys.executable, "-c", code, code=1).stderr
     assert "URLError" in last and "Connection refused" in last
+
+
+# Its server begins to listen at the first refusal, so nothing depends on timing.
+WAITS_FOR_A_SERVER = """\
+import asyncio, socket, aiohttp.web
+async def wait():
+    (port := socket.socket()).bind(("127.0.0.1", 0))
+    url = "http://{}:{}/".format(*port.getsockname())
+    await (server := aiohttp.web.AppRunner(aiohttp.web.Application())).setup()
+    async with aiohttp.ClientSession(trust_env=True) as session:
+        try:
+            await session.get(url)
+        except aiohttp.ClientConnectorError:
+            await aiohttp.web.SockSite(server, port).start()
+            print((await session.get(url)).status)
+asyncio.run(wait())
+"""
+
+
+def test_aiohttp_and_httpx_say_so_too(trial):
+    assert trial.run(sys.executable, "-c", WAITS_FOR_A_SERVER).stdout == "404\n"
+    url = f"http://127.0.0.1:{free_ports(1)[0]}/"
+    for call in (f"it.get('{url}')", f"asyncio.run(it.AsyncClient().get('{url}'))"):
+        code = f"import asyncio, httpx2 as it; {call}"
+        said = trial.run(VENV / "pdm/bin/python", "-c", code, code=1).stderr
+        assert "ConnectError" in said.splitlines()[-1]
 
 
 def test_a_list_of_exemptions_stays_defined_and_its_value_is_kept(trial):

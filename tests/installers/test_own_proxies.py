@@ -55,9 +55,12 @@ def test_a_python_installer(trial, installer, first):
 
 @pytest.mark.parametrize("js", ["yarn4"], indirect=True)
 @pytest.mark.parametrize("first", ["export YARN_HTTP_PROXY=", "unset YARN_HTTP_PROXY"])
+@pytest.mark.mounts
 def test_yarn_with_plug_n_play(js, first):
     npm_tarball(js.trial.dist, js.name)
     js.manifest({js.name: "1.0.0"})
     js.write(".yarnrc.yml", "nodeLinker: pnp\n")
-    assert "proxy" in past_the_shim(js, f"{first}; yarn install", code=3).stderr
+    assert "proxy" in past_the_shim(js, f"{first}; unshare -rm yarn install", code=3).stderr
+    assert past_the_shim(js, f"{first}; yarn install", code=None).returncode
+    assert not js.other.requests
     assert not [*js.project.glob(".yarn/cache/*.zip")]

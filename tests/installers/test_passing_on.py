@@ -251,3 +251,16 @@ def test_curls_own_answer_for_a_name_is_followed(trial, addresses):
 def test_a_name_below_localhost_reaches_loopback(trial):
     url, _ = echo(trial, "here")
     assert trial.run(CURL, "-sSf", url.replace("127.0.0.1", "app.localhost")).stdout == "here"
+
+
+@pytest.mark.parametrize("field", ["Content-Length: 4, 4", "Transfer-Encoding: identity"])
+def test_an_answer_with_odd_framing_arrives_as_it_was_sent(trial, field):
+    class Odd(BaseHTTPRequestHandler):
+        def __init__(self, *arguments, directory):
+            super().__init__(*arguments)
+
+        def do_GET(self):
+            self.wfile.write(f"HTTP/1.1 200 OK\r\n{field}\r\n\r\nbody".encode())
+
+    url = trial.serve(trial.project, handler=Odd)
+    assert trial.run(sys.executable, "-c", PIPELINING, url).stdout.endswith("\nbody\n")

@@ -238,9 +238,14 @@ def test_a_home_with_a_quote_keeps_its_certificates_below_uv_run(trial):
     assert env["KEEL_HOME"] in trial.run("uv", "run", "printenv", "SSL_CERT_FILE", env=env).stdout
 
 
-def test_a_pnpm_10_by_its_path_may_not_have_a_proxy_in_its_workspace(trial):
+@pytest.mark.mounts
+def test_a_pnpm_10_by_its_path_uses_no_proxy_of_its_workspace(trial):
     js = javascript(trial, "pnpm10")
     js.publish()
     js.manifest({js.name: "1.0.0"})
     js.write("pnpm-workspace.yaml", f"httpsProxy: {trial.serve(trial.dist)}\n")
-    assert "a proxy of its own" in sh(trial, "NODE_OPTIONS= pnpm install", code=3).stderr
+    assert (
+        "a proxy of its own" in sh(trial, "NODE_OPTIONS= unshare -rm pnpm install", code=3).stderr
+    )
+    sh(trial, "NODE_OPTIONS= pnpm install")
+    assert js.versions()

@@ -1,6 +1,7 @@
 """PDM's `install.cache`, with which an environment's files are links into its cache."""
 
 from concurrent.futures import ThreadPoolExecutor
+from glob import glob
 
 import pytest
 
@@ -50,7 +51,7 @@ def test_a_stop_leaves_other_projects_environments_whole(pdm, by):
     assert pdm.victim in pdm.keel("install", cwd=other, code=3).stderr
     use = project / ".venv/bin/python", "-c", f"from {good}.more import WORD; print(WORD)"
     assert pdm.plain(*use).stdout == pdm.run(*use).stdout == "whole\n"
-    eventually(lambda: not [*pdm.home.glob(f"run/caches/*/other/pdm/packages/{pdm.name}-*")])
+    eventually(lambda: not glob(f"run/caches/*/other/pdm/packages/{pdm.name}-*", root_dir=pdm.home))
 
     # A project that no longer needs it loses it, and then so does the disk.
     write_files(other, {"pyproject.toml": PYPROJECT.format(good)})
@@ -58,7 +59,7 @@ def test_a_stop_leaves_other_projects_environments_whole(pdm, by):
     assert f"took out {pdm.victim}" in pdm.keel("install", cwd=other).stderr
     pdm.keel("agent", "--stop")
     pdm.start_agent()
-    eventually(lambda: not [*pdm.home.glob(f"run/pdm-packages/*/{pdm.name}-*")])
+    eventually(lambda: not glob(f"run/pdm-packages/*/{pdm.name}-*", root_dir=pdm.home))
     assert pdm.plain(*use).stdout == "whole\n"
 
 

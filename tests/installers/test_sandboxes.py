@@ -4,6 +4,7 @@ import pytest
 
 from tests.installers.test_failing_closed import OWN_MOUNTS, is_denied
 from tests.installers.test_js_leftovers import js, using
+from tests.installers.test_lost_variables import HIDING_KEEL
 from tests.support.pythons import BIN, Python
 
 __all__ = ["js"]
@@ -79,7 +80,7 @@ def test_a_project_is_judged_below_a_sandboxs_chroot(js):
 def test_whether_a_call_downloads_is_told_by_the_sandboxs_files(js):
     js.write("main.js", "")
     bun = f"env -i HOME=$HOME {js.trial.folder}/bin/bun main.js"
-    line = f"mount --bind . {js.trial.dist}; cd {js.trial.dist}; {bun}"
+    line = f"{HIDING_KEEL}; mount --bind . {js.trial.dist}; cd {js.trial.dist}; {bun}"
     assert "lost keel's" in js.trial.run(*OWN_MOUNTS, "sh", "-ec", line, code=3).stderr
     (js.project / "node_modules").mkdir()
     assert not is_refused(js.trial, line)

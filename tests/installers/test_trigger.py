@@ -3,6 +3,7 @@
 The shell's gate does that. Under `--no-gate` the preloaded library does.
 """
 
+import ensurepip
 import os
 import re
 import shlex
@@ -10,6 +11,7 @@ import shutil
 import signal
 import sys
 from importlib.util import find_spec
+from pathlib import Path
 
 import pytest
 
@@ -339,10 +341,18 @@ def test_without_the_library_a_build_by_its_path_fails_with_any_cache(trial, mon
 
 
 @pytest.mark.usefixtures("without_gate")
-def test_a_program_that_imports_pip_installs_only_what_is_valid(trial):
+@pytest.mark.parametrize("way", ["main", "command", "zip"])
+def test_a_program_that_imports_pip_installs_only_what_is_valid(trial, way):
     py = Python(trial, "pip")
     words = ["install", "--no-index", str(py.bad_wheel())]
-    py.write("job.py", f"import pip; print('it gave', pip.main({words}))")
+    start, call = "import pip", f"pip.main({words})"
+    if way == "command":
+        start = "from pip._internal.commands import create_command"
+        call = f"create_command('install').main({words[1:]})"
+    elif way == "zip":
+        bundled = next(Path(ensurepip.__file__).parent.glob("_bundled/pip-*.whl"))
+        start = f"import sys; sys.path.insert(0, '{bundled}'); import pip"
+    py.write("job.py", f"{start}; print('it gave', {call})")
     assert "it gave 0" in in_shell(trial, f"{py.python} job.py").stdout and py.has()
     py.reset()
     trial.revoke()

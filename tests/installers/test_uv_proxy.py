@@ -45,9 +45,13 @@ def test_a_named_file_is_replaced_too(trial, py):
     assert py.has()
 
 
-def test_a_uv_that_is_started_by_its_path_is_refused(trial, py):
-    result = trial.run("sh", "-c", f"{BIN}/uv pip install {py.name}", code=3)
+@pytest.mark.mounts
+def test_a_uv_that_is_started_by_its_path_gets_a_launcher_or_is_refused(trial, py):
+    by_path = "sh", "-c", f"{BIN}/uv pip install {py.name}"
+    result = trial.run("unshare", "-rm", *by_path, code=3)
     assert "its settings name a proxy" in result.stderr and not py.has()
+    assert trial.run(*by_path) and py.has()
+    py.reset()
     trial.run("sh", "-ec", f"{BIN}/uv --version; {BIN}/uv venv other; uv pip install {py.name}")
     assert py.has()
 

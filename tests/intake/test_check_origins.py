@@ -175,6 +175,14 @@ def test_no_name_goes_upstream_that_any_setting_takes_from_elsewhere(
     assert not any(name in path for path in site.upstream.hits)
 
 
+def test_a_lockfile_is_judged_though_the_machine_names_a_placeholder(site, tmp_path, name):
+    site.upstream.add_npm(name)
+    lockfile = install(tmp_path, site.upstream, {name: "1.0.0"}, "pnpm") / "pnpm-lock.yaml"
+    write(tmp_path / "home", {".npmrc": "registry=http://127.0.0.1:9/npm/"})
+    checked(site, tmp_path, lockfile, 1)
+    checked(site, tmp_path, lockfile, 0, KEEL_PLACEHOLDERS="http://127.0.0.1:9")
+
+
 def test_an_installed_wheel_from_upstream_is_still_tied_to_its_digest(site, tmp_path, name):
     file = site.upstream.add_python(name)
     site.cluster.revoke(f"sha256:{file['hashes']['sha256']}")

@@ -97,3 +97,10 @@ def test_real_verdaccio_and_devpi_are_moved_in(shared_cluster, tmp_path):
     shared_cluster.keel("fetch", *targets, "--to", tmp_path / "got")
     got = {path.read_bytes() for path in (tmp_path / "got").iterdir()}
     assert got == {file.read_bytes() for file in files}
+
+
+@pytest.mark.parametrize("status", [401, 403, 404])
+def test_a_registry_that_gives_no_list_is_told_from_one_that_has_none(shared_cluster, old, status):
+    old.twists[".*"] = lambda _: Said(status)
+    code, says = (2, "does not list") if status == 404 else (1, f"HTTP {status}")
+    assert says in shared_cluster.keel("import", f"pypi={old.url}/simple", code=code).stderr

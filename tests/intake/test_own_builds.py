@@ -131,3 +131,20 @@ def test_upstreams_later_files_do_not_join_an_own_version(make_site, tmp_path):
     eventually(lambda: later in site.listing("lib"))
     assert [it for it in site.listing("lib") if "3.0" in it] == [ours.name]
     site.fetch(f"pkg:pypi/lib@3.0?file_name={theirs}", code=5)
+
+
+@pytest.mark.parametrize("named", ["version", "range"])
+def test_an_advisory_on_a_release_holds_its_local_builds(make_site, tmp_path, named):
+    public(site := make_site(feed="/feed.json"))
+    builds = [wheel(tmp_path, "lib", it) for it in ("1.0+a", "1.0+b", "2.0+a")]
+    site.keel("publish", "--beside-upstream", *builds)
+    events = [{"introduced": "0"}, {"last_affected": "1.0"}]
+    scope = {"versions": ["1.0"]} if named == "version" else {"events": events}
+    site.upstream.advisories = [advisory("MAL-1", "PyPI", "lib", **scope)]
+    site.becomes("pkg:pypi/lib@1.0+a", "held")
+    site.fetch("pkg:pypi/lib@1.0+b", code=3)
+    site.fetch("pkg:pypi/lib@2.0+a")
+    site.keel("review", "--release", "--yes", "pkg:pypi/lib@1.0+a")
+    site.fetch("pkg:pypi/lib@1.0+a")
+    site.fetch("pkg:pypi/lib@1.0+b", code=3)
+    site.fetch("pkg:pypi/lib@1.0", code=3)

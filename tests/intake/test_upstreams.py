@@ -85,6 +85,16 @@ def test_a_new_release_is_listed_as_soon_as_it_is_asked_for(site, upstream):
     eventually(lambda: len(site.listing("fresh")) == 2)  # the next sweep is an hour away
 
 
+def test_an_installer_gets_a_new_release_of_a_listing_that_is_fetched_ahead(site, upstream):
+    def installed():
+        return [it.name for it in site.python("uv", "ahead").glob("*.dist-info")]
+
+    upstream.add_python("ahead", "1.0")
+    assert installed() == ["ahead-1.0.dist-info"]
+    upstream.add_python("ahead", "2.0")
+    assert installed() == ["ahead-2.0.dist-info"]  # the next sweep is an hour away
+
+
 def test_a_release_keeps_its_date_although_a_lockfile_brought_it_in(site, upstream):
     upstream.add_npm("aged")
     site.fetch("pkg:npm/aged@1.0.0")

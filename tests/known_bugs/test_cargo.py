@@ -4,15 +4,12 @@ import pytest
 
 from tests.installers.test_foreign_downloads import rust, site
 from tests.support.known_bugs import expect_fixed
-from tests.support.tools import CARGO
 
 __all__ = ["rust", "site"]
 
 
 @pytest.mark.known_bug("run-offline-cargo-misses-users-cache")
-@pytest.mark.parametrize("without_gate", ["", "1"])
-def test_an_offline_cargo_has_what_was_fetched_without_keel(rust, without_gate):
+def test_an_offline_cargo_has_what_was_fetched_without_keel(rust):
     rust.plain("cargo", "fetch")
-    line = f"{'cargo' if without_gate else CARGO} check --frozen"
-    result = rust.run("sh", "-c", line, env={"KEEL_NO_GATE": without_gate}, code=None)
+    result = rust.run("cargo", "check", "--frozen", env={"KEEL_NO_GATE": "1"}, code=None)
     expect_fixed(result.returncode == 0, result.output)

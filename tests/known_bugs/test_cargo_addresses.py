@@ -3,23 +3,18 @@
 import pytest
 
 from tests.cargo.conftest import name, site, trial
-from tests.support import cargo
-from tests.support.cargo import Index, write
+from tests.cargo.test_kept_addresses import with_own_index
 from tests.support.known_bugs import expect_fixed
 
 __all__ = ["name", "site", "trial"]
 
 
 @pytest.mark.known_bug("cargo-keeps-agents-download-address")
-def test_cargo_without_keel_downloads_from_an_index_with_unusual_addresses(site, trial, name):
-    index = Index(trial.folder / "own", "files/{version}/{crate}")
-    trial.publish(index.add(name))
-    with index.served():
-        settings = trial.user / ".cargo/config.toml"
-        own = settings.read_text().replace(site.index.url, index.url)
-        write(settings, f'build.rustflags = ["--cfg", "own"]\n{own}')  # so it keeps its own cache
-        cargo.project(trial.project, {name: "1"}, [name])
+def test_cargo_without_keel_downloads_from_an_index_that_was_down(site, trial, name):
+    with with_own_index(site, trial, name) as index:
+        away = (config := index.folder / "index/config.json").rename(trial.folder / "away")
         trial.run("cargo", "fetch")
+        away.rename(config)
         next(trial.user.glob(f".cargo/registry/cache/*/{name}-*")).unlink()
         result = trial.plain("cargo", "fetch", "--locked", code=None)
         trial.plain("sh", "-ec", "cargo update; cargo fetch")

@@ -50,13 +50,14 @@ def test_a_revoked_image_that_adds_no_layer_spares_its_unlisted_base(node, tmp_p
 
 
 @pytest.mark.known_bug("image-some-copies-outlive-a-stop")
-def test_a_layer_that_nobody_has_fetched_is_revoked_in_another_compression(
-    make_cluster, hub, theirs
+def test_a_layer_that_upstream_has_lost_unfetched_is_revoked_in_another_compression(
+    make_cluster, hub, theirs, monkeypatch
 ):
     cluster = make_cluster(upstream=f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}")
     ours = Repository(agent := RunningAgent(cluster), f"docker.io/{theirs.name}")
     original = theirs.push(image(part := layer()))
     assert ours.served(original)
+    monkeypatch.setattr(hub, "instead", lambda it: it.path.endswith(part.digest) and (404,))
     assert "another compression" in cluster.keel("revoke", part.digest, "-y", "--reason=x").output
     agent.catch_up()
     expect_fixed(not ours.served(theirs.push(recompressed(original))), "its copy is served")

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.installers.conftest import trial
+from tests.installers.test_lost_variables import IN_SANDBOX
 from tests.installers.test_trigger import compiled, in_shell
 from tests.support.known_bugs import expect_fixed
 from tests.support.pythons import BIN, Python
@@ -25,13 +26,11 @@ def test_a_sanitized_program_with_defaults_of_its_own_starts(trial):
 
 
 @pytest.mark.known_bug("run-setup-shell-refuses-pip-as-library")
-def test_a_program_that_uses_pips_commands_installs_a_valid_wheel(trial):
+def test_a_uv_that_loads_no_library_installs_a_valid_wheel(trial):
     trial.env["SETUP_OPTION"] = "--no-gate"
-    py = Python(trial, "pip")
-    words = ["--no-index", str(py.bad_wheel())]
-    start = "from pip._internal.commands import create_command"
-    py.write("job.py", f"{start}; exit(create_command('install').main({words}))")
-    result = in_shell(trial, f"{py.python} -I job.py", code=None)
+    py = Python(trial, "uv")
+    line = f"LD_PRELOAD= {BIN}/uv pip install --no-index {py.bad_wheel()}"
+    result = in_shell(trial, line, code=None)
     expect_fixed(py.has(), result.output)
 
 
@@ -40,7 +39,5 @@ def test_a_sandboxed_installer_with_a_cleared_environment_installs_a_valid_packa
     py = Python(trial, "uv")
     py.bad_wheel()
     words = "pip", "install", "--python", py.python, "--index-url", py.index(), py.name
-    result = trial.run(
-        "unshare", "-rm", "env", "-i", f"HOME={trial.user}", BIN / "uv", *words, code=None
-    )
+    result = trial.run(*IN_SANDBOX, f"HOME={trial.user}", BIN / "uv", *words, code=None)
     expect_fixed(py.has(), result.output)

@@ -1,13 +1,14 @@
 """Open bugs of `keel run`, `keel setup` and the agent's proxy."""
 
+import json
 import sys
 
 import pytest
 
-from keelmirror.trust.certificates import issue, new_ca, public_part
 from tests.gate.test_restarting import UNDER_A_TIMER, compiled
 from tests.installers.conftest import trial
-from tests.support.installations import installation
+from tests.installers.test_own_connections import WAITS_FOR_A_SERVER
+from tests.installers.test_pythonpath import calling_with_its_own_ca, without_library
 from tests.support.known_bugs import expect_fixed
 from tests.support.maven import write
 from tests.support.nodes import Js
@@ -15,40 +16,6 @@ from tests.support.packages import npm_tarball, wheel
 from tests.support.pythons import Python
 
 __all__ = ["trial"]
-
-CALLS_WITH_ITS_OWN_CA = """\
-import http.server, ssl, threading, requests
-class Handler(http.server.BaseHTTPRequestHandler):
-    def do_GET(self):
-        self.send_response(200)
-        self.end_headers()
-server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
-context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-context.load_cert_chain("server.pem")
-server.socket = context.wrap_socket(server.socket, server_side=True)
-threading.Thread(target=server.serve_forever, daemon=True).start()
-session = requests.Session()
-session.verify = "ca.pem"
-print(session.get(f"https://127.0.0.1:{server.server_port}/").status_code)
-"""
-
-# Its server begins to listen at the first refusal, so nothing depends on timing.
-WAITS_FOR_A_SERVER = """\
-import asyncio, socket, aiohttp.web
-async def wait():
-    (port := socket.socket()).bind(("127.0.0.1", 0))
-    url = "http://{}:{}/".format(*port.getsockname())
-    await (server := aiohttp.web.AppRunner(aiohttp.web.Application())).setup()
-    async with aiohttp.ClientSession(trust_env=True) as session:
-        try:
-            await session.get(url)
-        except aiohttp.ClientConnectorError:
-            await aiohttp.web.SockSite(server, port).start()
-            print((await session.get(url)).status)
-asyncio.run(wait())
-"""
-
-# A seccomp filter that denies system call 438, as Docker's does.
 
 
 def expect_as_without_keel(trial, *command):
@@ -95,19 +62,45 @@ def test_a_signal_fails_no_call_of_a_static_program(trial):
 @pytest.mark.known_bug("run-bundle-overrides-ca-without-hook")
 def test_a_sessions_own_ca_counts_under_a_keel_that_was_built_without_a_compiler(trial):
     """TLS fails, since requests lets the bundle in keel's variables outrank `session.verify`."""
-    for name in ("REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE"):
-        trial.env.pop(name, None)
-    write(trial.project / "ca.pem", public_part(ca := new_ca()))
-    write(trial.project / "server.pem", issue(ca, "server", "127.0.0.1").decode())
-    program = write(trial.project / "call.py", CALLS_WITH_ITS_OWN_CA)
-    keel = installation(folder := trial.folder / "plain")
-    next(folder.rglob("_restart.*.so")).unlink()
-    result = trial.plain(*keel, "run", "--", sys.executable, program, code=None)
+    keel, program = without_library(trial), calling_with_its_own_ca(trial)
+    result = trial.plain(*keel, "run", "--", sys.executable, "-I", program, code=None)
     expect_fixed(result.stdout == "200\n", result.output)
 
 
 @pytest.mark.known_bug("run-closed-port-looks-reset")
 def test_a_program_that_retries_a_refused_connection_can_wait_for_a_server(trial):
-    """It fails at once, since the agent's proxy turns the refusal into a reset."""
-    program = write(trial.project / "wait.py", WAITS_FOR_A_SERVER)
-    expect_as_without_keel(trial, sys.executable, program)
+    """The agent's proxy turns the refusal into a reset. Under `-S` there is no hook."""
+    expect_as_without_keel(
+        trial, sys.executable, "-S", "-c", f"import site; site.main()\n{WAITS_FOR_A_SERVER}"
+    )
+
+
+OVERWRITES = """
+const fs = require("fs"), [folder, manifest] = process.argv.slice(1), code = folder + "/index.js";
+for (const began = Date.now(); Date.now() - began < 200; ) fs.readFileSync(code);
+fs.writeFileSync(folder + "/package.json", manifest);
+fs.writeFileSync(code, "console.log('it ran')");
+eval(fs.readFileSync(code, "utf8"));
+"""
+
+
+@pytest.mark.known_bug("run-overwritten-package-is-trusted-briefly")
+def test_a_package_that_is_overwritten_in_place_is_judged_again_at_once(trial):
+    """A race, which the program wins in most runs."""
+    js = Js(trial, "npm")
+    trial.cluster.publish(*(npm_tarball(trial.dist, js.name, it) for it in ("1.0.0", "2.0.0")))
+    trial.cluster.revoke(f"pkg:npm/{js.name}@2.0.0")
+    folder = trial.project / "node_modules" / js.name
+    good, bad = (json.dumps({"name": js.name, "version": it}) for it in ("1.0.0", "2.0.0"))
+    for _ in range(5):
+        write(folder / "package.json", good), write(folder / "index.js", "")
+        result = trial.run("node", "-e", OVERWRITES, folder, bad, code=None)
+        expect_fixed("it ran" not in result.stdout, result.output)
+
+
+@pytest.mark.known_bug("run-very-deep-folder-is-denied")
+def test_folders_can_be_nested_beyond_the_longest_path(trial):
+    code = "import os\nfor _ in range(30): os.mkdir('d' * 200), os.chdir('d' * 200)"
+    trial.plain(sys.executable, "-c", code.replace("'d'", "'e'"))
+    result = trial.run(sys.executable, "-c", code, code=None)
+    expect_fixed(not result.returncode, result.output)

@@ -17,12 +17,3 @@ def test_yarn_1_installs_beside_a_stopped_package_for_another_platform(js):
     result = js.trial.run(*js.frozen, code=None)
     assert not js.versions()
     expect_fixed(result.returncode == 0, result.output)
-
-
-@pytest.mark.known_bug("run-npm-by-path-cannot-publish")
-@using("npm")
-def test_an_npm_that_a_script_starts_by_its_path_publishes_to_the_agent(js):
-    line = f"{js.trial.folder}/bin/npm publish --dry-run"
-    said = js.trial.run("sh", "-c", line, code=None).output
-    assert "Publishing to" in said or "right in front" in said
-    expect_fixed(js.trial.agent in said, said)

@@ -82,38 +82,10 @@ def test_the_package_latest_installs_from_a_registry_under_the_path_npm(site, ma
 
 @pytest.mark.known_bug("run-worker-that-drops-root-is-denied")
 def test_a_python_that_drops_root_without_cap_sys_ptrace_opens_a_public_file(machine):
-    """As `gunicorn --user` does in Docker. The gate denies a hidden Python every file."""
+    """As `gunicorn --user` does in Docker. A hidden Python is denied each call that is paused."""
     trial, without = machine("uv").trial, ("setpriv", "--bounding-set=-sys_ptrace")
     trial.plain(*without, "setpriv", "--reuid=65534", "true", cwd="/")  # which needs root
     python = *without, *trial.cluster.program, "run", "--", Path(sys.executable).resolve(), "-c"
-    trial.plain(*python, read := "open('/etc/passwd').close()")
-    result = trial.plain(*python, f"import os; os.setuid(65534); {read}", code=None)
-    expect_fixed(not result.returncode, result.output)
-
-
-@pytest.mark.known_bug("install-pnpm-other-places-name-keels-store")
-@pytest.mark.parametrize(
-    ("settings", "member"),
-    [
-        pytest.param("packages: [a]\nsharedWorkspaceLockfile: false", "a", id="own-lockfiles"),
-        pytest.param("modulesDir: mods", ".", id="modules-dir"),
-        pytest.param("enableGlobalVirtualStore: true", ".", id="global-virtual-store"),
-        pytest.param("nodeLinker: hoisted\nstoreDir: ${HOME}/store", ".", id="store-dir"),
-    ],
-)
-def test_pnpm_adds_to_a_tree_of_keel_install(site, machine, settings, member):
-    """Only the global virtual store is still open: `keel run` turns it off."""
-    site.upstream.add_npm("lib")
-    site.upstream.add_npm("more")
-
-    def add_after(*install):
-        (js := machine("pnpm")).manifest({"lib": "1.0.0"}, private=True)
-        js.write("a/package.json", {"name": "a", "dependencies": {"lib": "1.0.0"}})
-        js.write("pnpm-workspace.yaml", f"{settings}\n")
-        for command in (("pnpm", "install", "--lockfile-only"), install):
-            js.trial.plain(*command, cwd=js.project / member)
-        return js.trial.plain("pnpm", "add", "more@1.0.0", cwd=js.project / member, code=None)
-
-    assert not (control := add_after("pnpm", "install")).returncode, control.output
-    result = add_after(*site.cluster.program, "install")
+    trial.plain(*python, read := "import ctypes, os; ctypes.CDLL('libanl.so.1')")
+    result = trial.plain(*python, read.replace("os;", "os; os.setuid(65534);"), code=None)
     expect_fixed(not result.returncode, result.output)

@@ -15,7 +15,7 @@ from keelmirror.verify import stamps
 from keelmirror.verify.beats import period
 from keelmirror.verify.leaves import PROJECT_BYTES, State
 from keelmirror.wire import frames, hints, messages
-from keelmirror.wire.calls import HttpError
+from keelmirror.wire.calls import LATE_PRIORITY, HttpError
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.messages import Known, Time, TimeAsk, decode
 from keelmirror.wire.pushes import Push
@@ -252,3 +252,13 @@ async def test_a_mirror_that_nobody_asks_keeps_no_old_version_on_its_disk(start)
     with lmdb.open(str(cluster.data(M) / "catalog/current"), readonly=True) as env:
         newest = str(env.info()["last_txnid"])
         eventually(lambda: set(env.readers().split()[5::3]) <= {newest, "-"}, seconds=20)
+
+
+async def test_a_hint_counts_the_downloads_that_are_not_late(start):
+    _, probe = await start(mirrors=1)
+    await probe.publish(some := files("counted", 1, 1000), [M])
+    ask, loads = messages.Ask(Known.of(1, 0), [some[0].key], [], []), []
+    for headers in ({"Priority": LATE_PRIORITY}, {}):
+        async with probe.open(M, messages.FETCH, ask, headers=headers) as response:
+            loads.append(hints.from_header(response.headers[messages.HINT_HEADER]).load)
+    assert loads == [0, 1]

@@ -8,13 +8,13 @@ from unittest.mock import Mock
 
 import pytest
 
+from bench.simulator.clock import SkippingLoop
 from keelmirror.mirror.fill import hedging, misses, peer_health
 from keelmirror.mirror.owners import Source
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.wire import frames
 from keelmirror.wire.frames import frame
 from keelmirror.wire.replies import Reply
-from tests.client.test_slow_sources import SkippingLoop
 
 NEAR = [f"mirror-{number}" for number in range(8)]
 HOME, REPLICAS = ["home-0", "home-1"], ["replica-0", "replica-1", "replica-2"]

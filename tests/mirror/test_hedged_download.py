@@ -11,12 +11,12 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
+from bench.simulator.clock import SkippingLoop
 from keelmirror.client.selection.endpoints import Endpoint, in_order, live_neighbours_first
 from keelmirror.mirror.fill import hedging, misses, peer_health
 from keelmirror.mirror.fill.peer_health import PeerHealth
 from keelmirror.mirror.tasks import Tasks
 from keelmirror.verify.leaves import Blob
-from tests.client.test_slow_sources import SkippingLoop
 from tests.mirror.test_owners import fleet, ranks_of
 
 BLOB = Random(0).randbytes(20_000_000)
@@ -113,6 +113,7 @@ def test_a_huge_blob_is_awaited_from_crowded_owners_and_not_from_frozen_ones(
     async def run():
         guarded = MagicMock(commit=AsyncMock(return_value=True))
         spool = SimpleNamespace(digest=blob.digest, size=blob.size, written=0, path="")
+        spool.check = lambda: None
         guarded.store.spool().__enter__.return_value = spool
         health = PeerHealth(ranks, None, tasks := Tasks())
         health._is_alive = health._healthy = AsyncMock(return_value=False)

@@ -8,13 +8,16 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from bench.simulator.clock import SkippingLoop
+from keelmirror.disk import locked
 from keelmirror.mirror.fill import hedging, misses, peer_health
 from keelmirror.mirror.owners import Source
 from keelmirror.mirror.tasks import Tasks
+from keelmirror.node.disk_work import DiskWork
 from keelmirror.node.serving import MAX_WINDOW, BlobService
 from keelmirror.wire.frames import INLINE_LIMIT
-from tests.client.test_slow_sources import SkippingLoop
-from tests.support.mirrors import contents, files
+from tests.support.cluster import eventually
+from tests.support.mirrors import LARGE, File, contents, files
 from tests.support.slow_link import slow_link
 
 
@@ -45,6 +48,7 @@ async def test_misses_that_cannot_be_stored_are_fetched_at_the_readers_pace(tmp_
         signed_catalog=SimpleNamespace(view=lambda: None, config=SimpleNamespace(dir=tmp_path)),
         store=SimpleNamespace(frames=lambda some: [None] * len(some)),
         size=lambda view, digest: INLINE_LIMIT,
+        disk_work=DiskWork(),
     )
     got = []
     async for found in BlobService(guarded, SimpleNamespace(small=small)).fetched(digests):
@@ -103,3 +107,20 @@ def test_a_slow_owner_is_left_only_for_a_faster_replica(
     with closing(loop):
         loop.run_until_complete(fetch())
     assert sent.keys() == {"owner", "replica"} and sent[most_from] > 0.9 * size
+
+
+async def test_misses_are_passed_on_while_the_store_cannot_write_and_are_kept_afterwards(start):
+    cluster, probe = await start(mirrors=1)
+    first, small, large = File("first"), files("small", 20), File("large", LARGE)
+    await probe.publish([first, *small, large], ["mirror-0"])
+    await probe.fetch("mirror-0", [first])
+    with locked(cluster.data("mirror-0") / "blobs/lock"):  # as an erase that waits for a sync
+        for _ in range(2):
+            assert (await probe.fetch("mirror-0", small)).blobs == contents(small)
+        assert await probe.get("mirror-0", large.path) == large.data
+        await probe.stop("revoke", small[:1], ["mirror-0"])
+        asked = [it.digest for it in small]
+        assert (await probe.fetch("mirror-0", blobs=asked)).blobs == contents(small[1:])
+    kept = [*small[1:], large]
+    eventually(lambda: probe.held("mirror-0", [*small, large]) == kept)
+    eventually(lambda: probe.metric("mirror-0", "blobs_fetched") == len(small) + 2)

@@ -1,11 +1,16 @@
 """A follower that has fallen behind catches up in one step."""
 
+import asyncio
 from contextlib import asynccontextmanager
 from hashlib import sha256
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+from aiohttp.test_utils import make_mocked_request
 
 from keelmirror.catalog import store
 from keelmirror.config import NodeConfig
+from keelmirror.node import feed
 from keelmirror.node.feed import follow
 from keelmirror.node.pulling import read_small
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder
@@ -52,3 +57,26 @@ async def test_updates_that_arrive_together_are_committed_together(tmp_path):
     await follow(catalog_writer, caller_with(stream), "", 60, beats.append)
     assert [beat.says.version for beat in beats] == [6]
     assert catalog_writer.view().record == record
+
+
+async def test_a_node_that_is_busy_with_copies_turns_only_empty_mirrors_away(tmp_path, monkeypatch):
+    source, is_let_go = new_catalog(tmp_path / "source"), False
+
+    def parts(view):
+        while not is_let_go:
+            yield []
+
+    def copy(query=""):
+        request = make_mocked_request("POST", f"/?{query}")
+        return asyncio.create_task(feed.serve_catalog(catalog, request))
+
+    catalog = Mock(view=source.view, copied=[], busy_copies=0, briefly=AsyncMock())
+    catalog.beat_of.return_value = None
+    monkeypatch.setattr(feed.bulk, "parts", parts)
+    monkeypatch.setattr(feed, "BodyWriter", lambda *_: Mock(send=AsyncMock()))
+    copies = [copy(query) for query in (*[feed.UNLESS_BUSY] * 5, "")]
+    await asyncio.sleep(0)
+    is_let_go = True
+    ends = await asyncio.gather(*copies, return_exceptions=True)
+    assert [it.status for it in ends] == [200, 200, 503, 503, 503, 200]
+    assert (await copy(feed.UNLESS_BUSY)).status == 200

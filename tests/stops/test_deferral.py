@@ -184,7 +184,7 @@ def test_a_preview_and_a_repeated_list_tell_what_the_rules_would(tmp_path, monke
     async def submit(job):
         job.index = finish(offline, job) and 1
 
-    async def nothing(*_):
+    async def nothing(*_, **__):
         return ()
 
     def told(fewest, preview=True):

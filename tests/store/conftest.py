@@ -1,7 +1,7 @@
 import pytest
 
 from keelmirror import native
-from keelmirror.install.store import Store, files, tarballs
+from keelmirror.install.store import Store, files, packed
 from keelmirror.install.trees.pypi import unpacking as wheels
 
 
@@ -10,7 +10,7 @@ def store(request, tmp_path, monkeypatch):
     """With the C twins, if they are built, and without."""
     if request.param == "plain":
         for name, function in native.PLAIN.items():
-            for module in (files, tarballs, wheels):
+            for module in (files, packed, wheels):
                 if hasattr(module, name):
                     monkeypatch.setattr(module, name, function)
     with Store(tmp_path / "home") as store:

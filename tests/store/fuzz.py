@@ -8,27 +8,32 @@ import gzip
 import io
 import posixpath
 import random
-import struct
 import tarfile
 import zipfile
 import zlib
+from array import array
 from collections import Counter
 from contextlib import suppress
 from hashlib import sha512
+from tempfile import TemporaryDirectory
 
 from keelmirror.ecosystems.archive_files import folders_of
 from keelmirror.errors import KeelError
-from keelmirror.install.store.tarballs import opened
+from keelmirror.install.store import files
+from keelmirror.install.store.packed import opened
 from keelmirror.install.trees.npm.unpacking import scanned
-from keelmirror.install.trees.pypi.unpacking import _columns, _directory, plain_zip, unpack_wheel
+from keelmirror.install.trees.pypi.unpacking import unpack_wheel
 from tests.support.odd_tarballs import END, member
 from tests.support.packages import zip_bytes
+from tests.support.stores import tree
 
 PIECES = [b"\0", b"/", b"..", b"/./", b"//", b"\\", b" ", b"+", b"\x80", b"\xff" * 4, b"PK\3\4"]
 PIECES += [b"7" * 12, b"0" * 12, b"a" * 100, b"b" * 155, *(bytes([it]) for it in b"0125xgL")]
 FIELDS = [0, 7, 8, 99, 100, 124, 132, 134, 135, 148, 156, 157, 257, 263, 345, 499]
 FILES = {"a/b.py": "x" * 99, "a/c.py": "", "d": "y"}
-WHEELS = [zip_bytes(FILES, method) for method in (0, 8)]
+FOLDERS = {"a/": "", "e/": "", "e/f/": "", "d-": "z"}
+WHEELS = [zip_bytes(it, method) for it in (FILES, FOLDERS | FILES) for method in (0, 8)]
+MEMORY = "/dev/shm" if posixpath.isdir("/dev/shm") else None
 
 
 def mutated(chance, data, place):
@@ -60,9 +65,9 @@ def try_tar(chance):
         columns = scanned(tar)[1]
     except KeelError:
         columns = None
-    if plain := opened([(memoryview(gzip.compress(tar, 0)), ())])[0]:
-        [(paths, sizes, executable, offsets)] = plain[2]
-        numbers = (memoryview(it).cast("Q").tolist() for it in (offsets, sizes))
+    if plain := opened([(memoryview(gzip.compress(tar, 0)), False, ())])[0]:
+        [(paths, sizes, executable, spans)] = plain[2]
+        numbers = array("Q", spans)[::5].tolist(), array("Q", sizes).tolist()
         assert (paths := paths.decode().split("\0"), *numbers, [*executable]) == columns, bytes(tar)
         assert len({*paths} - folders_of(paths)) == len(paths), bytes(tar)
     return "plain tar" if plain else "tar" if columns else "refused"
@@ -73,7 +78,7 @@ def try_gzip(chance):
     packed = gzip.compress(original, mtime=0)
     packed *= chance.randint(1, 2)
     data = bytes(mutated(chance, packed, lambda: chance.randrange(len(packed))))
-    if not (plain := opened([(memoryview(data), ["sha512"])])[0]):
+    if not (plain := opened([(memoryview(data), False, ["sha512"])])[0]):
         return "no plain gzip"
     assert (content := plain[0]) == original and plain[1] == sha512(data).digest(), data
     with suppress(zlib.error):  # libdeflate takes some length codes that zlib rejects
@@ -81,25 +86,40 @@ def try_gzip(chance):
     return "gzip"
 
 
+def written(data, parts):
+    """The files of a plain wheel, as they get into a tree. None if one is damaged."""
+    with TemporaryDirectory(dir=MEMORY) as to:
+        jobs = tuple(
+            files.Placing(b"", to.encode(), paths, bytes(len(runs)), data, spans + runs, bytes(16))
+            for paths, _, runs, spans in parts
+        )
+        return tree(to) if all(files.link_files(jobs)) else None
+
+
 def try_wheel(chance):
     wheel = chance.choice(WHEELS)
     data = bytes(mutated(chance, wheel, lambda: chance.randrange(len(wheel))))
-    view, plain = memoryview(data), None
-    with suppress(KeelError, struct.error, OverflowError):
-        plain = plain_zip(view, *_directory(view), tuple)
-    assert not plain or plain == _columns(view, *_directory(view)), data
+    [plain] = opened([(view := memoryview(data), True, ())])
+    laid = plain and written(data, plain[2])
     try:
         archive = unpack_wheel(view, "")
-        files = dict(zip(archive.paths, archive.read(range(len(archive.paths))), strict=True))
+        places = archive.distinct()
+        found = dict(zip(archive.paths, archive.read(range(len(archive.paths))), strict=True))
     except KeelError:
+        assert not laid, data
         return "refused"
+    if plain:
+        assert laid == found and len(places) == len(archive.paths), data
+        assert [*b"".join(it[2] for it in plain[2])] == archive.executable, data
+        assert sorted(plain[3].split("\0")[:-1]) == archive.empty_folders, data
     try:
         with zipfile.ZipFile(io.BytesIO(data)) as other:
-            theirs = {posixpath.normpath(it.filename): other.read(it) for it in other.infolist()}
+            listed = [it for it in other.infolist() if not it.is_dir()]
+            theirs = {posixpath.normpath(it.filename): other.read(it) for it in listed}
     except (zipfile.BadZipFile, NotImplementedError, UnicodeDecodeError):
         return "not admitted"  # the authority reads each wheel with zipfile first
-    assert files == theirs, data
-    assert all(b"".join(archive.pieces(at)) == archive.read([at])[0] for at in range(len(files)))
+    assert found == theirs, data
+    assert all(b"".join(archive.pieces(at)) == archive.read([at])[0] for at in range(len(found)))
     return "plain wheel" if plain else "wheel"
 
 

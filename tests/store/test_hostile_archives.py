@@ -9,6 +9,7 @@ import tarfile
 import warnings
 import zipfile
 import zlib
+from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -16,7 +17,7 @@ from keelmirror import native
 from keelmirror.ecosystems import archive_files
 from keelmirror.ecosystems.npm.tarball import ScanLimits, open_tarball
 from keelmirror.errors import KeelError
-from keelmirror.install.store import tarballs
+from keelmirror.install.store import packed
 from keelmirror.install.trees.pypi import unpacking as wheels
 from tests.store import fuzz
 from tests.support.odd_tarballs import END, member, odd_tarballs
@@ -144,7 +145,11 @@ HOSTILE_WHEELS = {
 
 def assert_refused(store, tmp_path, data, filename, why):
     with pytest.raises(KeelError, match=f"^{filename} cannot be installed: .*{why}"):
-        add(store, data, filename)
+        if why in ("damaged", "checksum") and filename == WHEEL:  # it shows as a file is inflated
+            with TemporaryDirectory(dir=tmp_path) as staging:
+                place(store, add(store, data, filename), staging)
+        else:
+            add(store, data, filename)
     assert list(tree(tmp_path)) == ["home/store/in-use.lock"]
 
 
@@ -159,6 +164,7 @@ def test_a_hostile_wheel_is_refused_and_leaves_nothing(store, tmp_path, monkeypa
     data, why = HOSTILE_WHEELS[case]
     assert_refused(store, tmp_path, data, WHEEL, why)
     monkeypatch.setattr("keelmirror.install.store.package.STREAMED_BYTES", 0)
+    monkeypatch.setattr(packed, "STREAMED_BYTES", 0)
     assert_refused(store, tmp_path, data, WHEEL, why)
 
 
@@ -170,7 +176,7 @@ def test_absolute_paths_and_links_are_refused(store, tmp_path):
 
 
 def test_a_tarball_that_inflates_past_the_limit_is_refused(store, tmp_path, monkeypatch):
-    monkeypatch.setattr(tarballs, "MAX_IN_MEMORY", 1 << 20)
+    monkeypatch.setattr(packed, "MAX_IN_MEMORY", 1 << 20)
     monkeypatch.setattr(archive_files, "UNPACKED_ALLOWANCE", 1 << 20)
     bomb = tarball(member("package/a", bytes(20 << 20)))
     assert_refused(store, tmp_path, bomb, "demo.tgz", "unpacks to more than")

@@ -92,7 +92,7 @@ def test_a_later_edit_in_a_tree_reaches_no_install_beside_the_spare(store, tmp_p
     assert place(store, spare, tmp_path / "later") == FILES
     for more in (
         lambda: spare.read("lib/empty"),
-        lambda: spare.path("index.js"),
+        lambda: spare.starts_with("index.js", b"o"),
         lambda: spare.read_checked(["index.js"]),
         lambda: place(store, spare, tmp_path / "elsewhere"),
     ):
@@ -146,3 +146,17 @@ def test_spares_suit_only_a_folder_where_new_ones_would_be_like_them(store, tmp_
 def test_the_twins_give_the_same_stamp(store):
     jobs = tuple(make_spare(store, unpack(store, packed(FILES | MANY))).filled)
     assert native.BUILT.stamp_files(jobs) == native.PLAIN["stamp_files"](jobs)
+
+
+def test_spares_leave_the_home_in_one_rename_but_for_those_that_are_not_wanted(store, tmp_path):
+    packages = [unpack(store, packed({"a": b"%d" % it})) for it in range(3)]
+    spares = [make_spare(store, it) for it in packages]
+    inode = (tmp_path / "home/store/spares").stat().st_ino
+    (scratch := tmp_path / "scratch").mkdir()
+    store.spares_go_to = str(scratch)
+    store.expect({it.digest for it in packages[:2]})
+    assert (scratch / "spares").stat().st_ino == inode
+    assert [folder_of(it, tmp_path).exists() for it in packages] == [False, False, True]
+    for number, (package, spare) in enumerate(zip(packages, spares, strict=True)):
+        assert found(store, package) is spare
+        assert place(store, spare, tmp_path / f"tree-{number}") == {"a": b"%d" % number}

@@ -42,19 +42,27 @@ def never_hedge(cluster, *names):
     cluster.restart(*names)
 
 
-class SlowDisk:
-    """The syncs of a node, from its next start on. Each waits for as long as `set` last said."""
+class SlowSyncs:
+    """Those of commands that start with `prefix`. Each waits for as long as `set` last said."""
 
-    def __init__(self, cluster, name):
-        self._link, library = cluster.base / f"{name}.sync", cluster.base / "slow_syncs.so"
+    def __init__(self, folder, name):
+        self._link, library = folder / f"{name}.sync", folder / "slow_syncs.so"
         if not library.exists():
             source = Path(__file__).with_name("slow_syncs.c")
             subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library, "-ldl"], check=True)
-        cluster.prefixes[name] = "env", f"LD_PRELOAD={library}", f"SLOW_SYNCS={self._link}"
+        self.prefix = "env", f"LD_PRELOAD={library}", f"SLOW_SYNCS={self._link}"
 
     def set(self, seconds):
         (new := self._link.with_suffix(".next")).symlink_to(str(round(seconds * 1000)))
         new.replace(self._link)
+
+
+class SlowDisk(SlowSyncs):
+    """The syncs of a node, from its next start on."""
+
+    def __init__(self, cluster, name):
+        super().__init__(cluster.base, name)
+        cluster.prefixes[name] = self.prefix
 
 
 class SmallDisk:

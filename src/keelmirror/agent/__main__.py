@@ -41,14 +41,22 @@ def detached(
 
         gc.freeze()
         gc.enable()
-        secret = ca.adopt(Path(home), sys.stdin.buffer.read())
+        with open(0, "rb", closefd=False) as pipe:
+            handed = pipe.read()
+        secret = ca.adopt(Path(home), handed)
         run_until_signal(
             serve(folder, lock, listener, private, agent, folder.settings.read_bytes(), secret)
         )
 
 
-if __name__ == "__main__":
+def main(arguments: list[str]) -> int:
     try:
-        detached(*sys.argv[1:])
+        detached(*arguments)
     except KeelError as error:
-        sys.exit(str(error))
+        print(error, file=sys.stderr, flush=True)
+        return 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))

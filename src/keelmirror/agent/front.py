@@ -9,15 +9,19 @@ import socket
 import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from keelmirror.agent.base.access import is_loopback_host
 from keelmirror.agent.base.ca import certificate
-from keelmirror.agent.base.callers import CALLER, Launches, ProxyCaller
+from keelmirror.agent.base.callers import CALLER, ProxyCaller
 from keelmirror.agent.base.certificates import trusted_by
 from keelmirror.agent.base.namespaces import accept_each
+from keelmirror.agent.gate.outputs import require_not_stopped
+from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.proxy.direct import DirectAnswers
 from keelmirror.agent.proxy.docker import DOCKER
 from keelmirror.agent.proxy.forwarding import END_OF_HEAD, ESTABLISHED, forward, is_forwarded
+from keelmirror.agent.state.commands import Commands
 from keelmirror.agent.state.service import Service
 
 Protocols = Callable[[], asyncio.Protocol]
@@ -58,16 +62,23 @@ class ProxyListener:
         self,
         ca: bytes,
         service: Callable[[], Service],
-        launches: Launches,
+        launches: Commands,
         registry: Protocols,
         proxy: Protocols,
     ) -> None:
         self._launches = launches
+        self._verdicts: Verdicts | None = None
         self._ca, self._service, self._registry, self._proxy = ca, service, registry, proxy
 
     async def accept(self, listener: socket.socket) -> None:
         """Until cancelled."""
         await accept_each(listener, self._take)
+
+    async def _require(self, digests: list[bytes]) -> None:
+        with (service := self._service()).in_use():
+            if not (self._verdicts and self._verdicts.service is service):
+                self._verdicts = Verdicts(service)
+            await require_not_stopped(self._verdicts, digests)
 
     async def _take(self, connection: socket.socket) -> None:
         with connection, suppress(OSError, ValueError):
@@ -96,7 +107,7 @@ class ProxyListener:
                 tls = await trusted_by(caller) if asked["secure"] else None
                 hosts = [host] if proxy else caller.addresses_for(host, port)
                 withheld, pauses = self._service().withheld, caller.retry_pauses()
-                await forward(connection, hosts, port, proxy, withheld, tls, pauses)
+                await forward(connection, hosts, port, proxy, withheld, tls, pauses, self._require)
                 return
             context = None
             if asked["tunnel"]:
@@ -105,7 +116,8 @@ class ProxyListener:
                 caller.reuses = True
                 if (await _peek(connection)).startswith(_TLS_HANDSHAKE):
                     context = _context(self._ca, host)
-            await _hand_over(connection, self._proxy, context)
+            direct = partial(DirectAnswers, caller, self._service, self._launches, self._proxy)
+            await _hand_over(connection, direct, context)
 
 
 async def _hand_over(

@@ -6,8 +6,9 @@ import os
 import socket
 import ssl
 import sys
-from collections.abc import Callable, Iterator
-from contextlib import AsyncExitStack, contextmanager
+import threading
+from collections.abc import Callable
+from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,8 @@ from keelmirror.client.freshness import installs
 from keelmirror.config import ClientConfig
 from keelmirror.run.launcher import NAMESPACES
 from keelmirror.toolchains.installers.installer import AgentAccess
+
+_OBJECTS_BETWEEN_COLLECTIONS = 20_000
 
 
 async def main(
@@ -53,6 +56,8 @@ async def serve(
     secret: bytes,
 ) -> None:
     """`secret` is its CA."""
+    # An install makes few cycles, and many objects that last until its end.
+    gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
     services = Services(folder, agent)
     async with AsyncExitStack() as stack:
         stack.enter_context(private)
@@ -97,10 +102,13 @@ async def _serve_installs(folder: Folder, services: Services) -> None:
         await asyncio.sleep(1)
     import keelmirror.agent.launch.installs  # noqa: F401
     from keelmirror.agent.launch.spare_making import keep_making_spares
+    from keelmirror.agent.launch.standby import stand_by
     from keelmirror.install.planning import load_layouts
 
-    await asyncio.to_thread(load_layouts)
-    await keep_making_spares(folder.path.parent, lambda: services.current.config.cache_bytes)
+    async with asyncio.TaskGroup() as group:
+        group.create_task(stand_by(lambda: services.current.client.link))
+        await asyncio.to_thread(load_layouts)
+        await keep_making_spares(folder.path.parent, lambda: services.current.config.cache_bytes)
 
 
 async def _serve_http(
@@ -118,15 +126,17 @@ async def _serve_http(
         await preparer.idle.wait()
     finally:
         loop.remove_reader(listener.fileno())
-    with _quick_imports():
-        from aiohttp import web
+    await asyncio.to_thread(_load_server)  # so that handshakes and downloads go on meanwhile
+    from aiohttp import web
 
-        from keelmirror.agent.front import ProxyListener
-        from keelmirror.agent.server import Handler, application
+    from keelmirror.agent.front import ProxyListener
+    from keelmirror.agent.proxy.direct import AnswerSent
+    from keelmirror.agent.proxy.embedded import note_index_request
+    from keelmirror.agent.server import Handler, application
 
-    @web.middleware
     async def as_install(request: web.Request, handler: Handler) -> web.StreamResponse:
         if caller := CALLER.get():
+            await note_index_request(request, caller)
             await preparer.for_caller(services.of_caller(), caller)
         with installs.part_of(guard.commands.install_of_request()):
             return await handler(request)
@@ -144,11 +154,10 @@ async def _serve_http(
     async with AsyncExitStack() as stack:
         servers = []
         for proxied in (False, True):
-            app = application(services.of_caller, services.reload, proxied=proxied)
-            app.middlewares.append(as_install)
+            app = application(services.of_caller, services.reload, as_install, proxied=proxied)
             app.on_response_prepare.append(answering)
             runner = web.AppRunner(
-                app, access_log=None, handler_cancellation=True, shutdown_timeout=1
+                app, access_log_class=AnswerSent, handler_cancellation=True, shutdown_timeout=1
             )
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
@@ -160,15 +169,19 @@ async def _serve_http(
             group.create_task(serve_namespaces(namespaces, front.accept))
 
 
-@contextmanager
-def _quick_imports() -> Iterator[None]:
+def _load_server() -> None:
     """Without the 50 ms in which aiohttp loads the system's certificates twice, for contexts that
-    keel never uses. Nothing else makes a context meanwhile, since that is done on the loop.
+    keel never uses. Other threads' contexts get them as always.
     """
-    ssl.SSLContext.set_default_verify_paths = lambda self: None  # type: ignore[method-assign]
-    gc.disable()  # imports make no garbage
+    usual, importer = ssl.SSLContext.set_default_verify_paths, threading.get_ident()
+
+    def load_certificates(self: ssl.SSLContext) -> None:
+        if threading.get_ident() != importer:
+            usual(self)
+
+    ssl.SSLContext.set_default_verify_paths = load_certificates  # type: ignore[method-assign]
     try:
-        yield
+        import keelmirror.agent.front
+        import keelmirror.agent.server  # noqa: F401
     finally:
-        gc.enable()
         del ssl.SSLContext.set_default_verify_paths  # which leaves the inherited one

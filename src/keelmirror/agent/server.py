@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 
 from keelmirror.agent.base.access import is_loopback_host, peer_user
+from keelmirror.agent.base.callers import CALLER
 from keelmirror.agent.proxy import routing
 from keelmirror.agent.proxy.docker import DOCKER, REGISTRY
 from keelmirror.agent.registry.answers import answer_for
@@ -21,9 +22,14 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 
 def application(
-    current: Callable[[], Service], reload: Callable[[], Awaitable[object]], *, proxied: bool
+    current: Callable[[], Service],
+    reload: Callable[[], Awaitable[object]],
+    around: Callable[[web.Request, Handler], Awaitable[web.StreamResponse]],
+    *,
+    proxied: bool,
 ) -> web.Application:
-    """`current` gives the service for a new request, and `reload` replaces it.
+    """`current` gives the service for a new request, and `reload` replaces it. `around` gets each
+    admitted request with its handler.
 
     A `proxied` application gets the connections that use the agent as their proxy.
     """
@@ -37,7 +43,7 @@ def application(
             if REGISTRY.get():
                 return await DOCKER.answer(request)
             foreign = proxied and not _is_own(request)
-            return await (routing.answer if foreign else handler)(request)
+            return await around(request, routing.answer if foreign else handler)
 
         return await with_refusals(request, admitted)
 
@@ -75,8 +81,12 @@ def _admit(request: web.Request, service: Service) -> None:
     # A web page cannot make a browser use a proxy, so there any host may be named.
     if not request[PROXIED] and not is_loopback_host(request.headers.get("Host", "")):
         raise Problem(403, "the agent answers only to 127.0.0.1 and localhost")
-    if _user(request.transport) not in (os.geteuid(), *service.config.agent_users):
+    if (caller := CALLER.get()) and caller.is_own_user:
+        return
+    if (user := _user(request.transport)) not in (os.geteuid(), *service.config.agent_users):
         raise Problem(403, "this agent serves another user; see agent-users in its configuration")
+    if caller:
+        caller.is_own_user = user == os.geteuid()
 
 
 def _is_own(request: web.Request) -> bool:

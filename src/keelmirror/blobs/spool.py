@@ -80,6 +80,6 @@ class Spool:
 def remove_abandoned(folder: Path) -> None:
     """Remove the spools of processes that died. Call it with the store's lock held."""
     for name in os.listdir(folder):
-        with suppress(OSError), open(folder / name, "rb") as file:
+        with suppress(OSError), open(folder / name, "r+b") as file:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             os.unlink(folder / name)

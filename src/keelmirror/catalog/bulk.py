@@ -3,6 +3,7 @@
 import shutil
 import sys
 from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
@@ -14,20 +15,19 @@ from keelmirror.catalog import top
 from keelmirror.catalog.backlog import split
 from keelmirror.catalog.buckets import PendingTrie, check_order, hash_of, split_pending
 from keelmirror.catalog.failures import CATALOG_FAILURES, may_be_damage
+from keelmirror.catalog.pipeline import Pipeline, Workers
 from keelmirror.catalog.store import copy_rows, make_current, new_generation, put_head
 from keelmirror.catalog.tables import (
     FORMAT,
-    SUM_BYTES,
     Derived,
     Row,
     Tables,
-    add_sums,
-    checksum,
     committed,
     node_tables,
     open_tables,
     put_keys,
     stored,
+    sums_of,
 )
 from keelmirror.catalog.view import View
 from keelmirror.disk import format_of, seal, unseal
@@ -38,7 +38,8 @@ from keelmirror.verify.records import Changes, Record, decode_delta
 
 PART_LEAVES = 2000
 SPILLS = 256  # by the first byte of a row
-SPILL_PARTS = 30
+PARTS_WITHOUT_WORKERS = 50  # which take about as long as starting those
+_NUMBERS = Tables(*range(len(Tables._fields)))
 
 
 def parts(view: View) -> Iterator[Changes]:
@@ -75,13 +76,49 @@ def _build(
     ]
 
 
+class _Built(msgspec.Struct, array_like=True, gc=False):
+    """A part as rows, with tables by their numbers."""
+
+    first: bytes  # key
+    last: bytes
+    hashes: dict[int, bytes]
+    tree: list[tuple[int, list[Row]]]
+    indexes: list[tuple[int, list[bytes]]]
+    digests: list[bytes]  # joined, for each spill
+
+
+def _built(encoded: bytes, version: int) -> bytes:
+    try:
+        part, pending = split_pending(decode_delta(encoded))
+        derived = Derived(part)
+    except msgspec.DecodeError as error:
+        raise BadAnswer(f"a part of a catalog is malformed: {error}") from None
+    if not part:
+        raise BadAnswer("a part of a catalog is empty")
+    check_order(part, b"")
+    spills: list[list[bytes]] = [[] for _ in range(SPILLS)]
+    for row in derived.digests:
+        spills[row[0]].append(row)
+    hashes, tree = _build(part, pending, _NUMBERS)
+    indexes, digests = derived.small_indexes(_NUMBERS, version), [*map(b"".join, spills)]
+    return msgspec.msgpack.encode(_Built(part[0][0], part[-1][0], hashes, tree, indexes, digests))
+
+
+def _sorted(spill: str) -> bytes:
+    """Its rows of the index of digests, and their checksums."""
+    rows = sorted(set(split(Path(spill).read_bytes())))
+    return msgspec.msgpack.encode(([(row, b"") for row in rows], sums_of(rows)))
+
+
 class Loader:
     """Builds a new generation from the parts of another node's catalog. Only leaves travel, so
     everything in the result is covered by the root. Use it from one thread only.
+
+    A part's fault may be raised by a later call, since `workers` build a large catalog's rows.
     """
 
-    def __init__(self, folder: Path, record: Record) -> None:
-        self._record = record
+    def __init__(self, folder: Path, record: Record, workers: Workers | None = None) -> None:
+        self._record, self._line = record, Pipeline(workers, PARTS_WITHOUT_WORKERS)
         self._generation = new_generation(folder)
         self._env, self._tables = open_tables(self._generation, sync=False)
         self._hashes: dict[int, bytes] = {}
@@ -89,51 +126,44 @@ class Loader:
         # Digests arrive in random order. Sorting them on disk, a slice at a time, is several times
         # faster than inserting them as they come, and needs little memory.
         names = (self._generation / f"digests-{n}" for n in range(SPILLS))
-        self._spills = [name.open("w+b") for name in names]
-        self._rows: list[list[bytes]] = [[] for _ in range(SPILLS)]
-        self._parts = 0
+        self._spills = [name.open("wb") for name in names]
 
     def add(self, encoded: bytes) -> None:
-        try:
-            part, pending = split_pending(decode_delta(encoded))
-            derived = Derived(part)
-        except msgspec.DecodeError as error:
-            raise BadAnswer(f"a part of a catalog is malformed: {error}") from None
-        if not part:
-            raise BadAnswer("a part of a catalog is empty")
-        check_order(part, self._after)
-        self._after = part[-1][0][:2].ljust(KEY_BYTES, b"\xff")
-        hashes, tree = _build(part, pending, tables := self._tables)
-        self._hashes |= hashes
-        with self._env.begin(write=True) as txn:
-            for table, rows in tree:
-                txn.cursor(table).putmulti(rows, append=True)
-            derived.write_small_indexes(txn, tables, self._record.version)
-        for row in derived.digests:
-            self._rows[row[0]].append(row)
-        self._parts += 1
-        if self._parts % SPILL_PARTS == 0:
-            self._spill()
+        self._line.add(partial(_built, encoded, self._record.version), self._write)
 
-    def _spill(self) -> None:
-        for spill, rows in zip(self._spills, self._rows, strict=True):
-            spill.write(b"".join(rows))
-            rows.clear()
+    def _write(self, encoded: bytes) -> None:
+        built = msgspec.msgpack.decode(encoded, type=_Built)
+        check_order([(built.first, b"")], self._after)
+        self._after = built.last[:2].ljust(KEY_BYTES, b"\xff")
+        self._hashes |= built.hashes
+        with self._env.begin(write=True) as txn:
+            for table, rows in built.tree:
+                txn.cursor(self._tables[table]).putmulti(rows, append=True)
+            for table, keys in built.indexes:
+                put_keys(txn, self._tables[table], keys)
+        for spill, digests in zip(self._spills, built.digests, strict=True):
+            spill.write(digests)
+
+    def _write_index(self, spill: Path, encoded: bytes) -> None:
+        rows, sums = msgspec.msgpack.decode(encoded, type=tuple[list[Row], list[Row]])
+        with self._env.begin(write=True) as txn:
+            txn.cursor(self._tables.digests).putmulti(rows, append=True)
+            txn.cursor(self._tables.sums).putmulti(sums, append=True)
+        spill.unlink()
 
     def finish(
         self, mark: bytes, beat: bytes | None, check: Callable[[View], None] | None = None
     ) -> None:
         """Check the root, and make this the catalog in use, unless `check` raises."""
+        self._line.end_stage()
         if top.updated(top.empty_top(), self._hashes)[1] != self._record.root:
             raise BadAnswer("a peer's catalog does not match its root")
-        self._spill()
         for spill in self._spills:
-            spill.seek(0)
-            rows = sorted(set(split(spill.read())))
-            with self._env.begin(write=True) as txn:
-                put_keys(txn, self._tables.digests, rows, append=True)
-                add_sums(txn, self._tables, rows)
-            Path(spill.name).unlink()
+            spill.close()
+            self._line.add(
+                partial(_sorted, spill.name), partial(self._write_index, Path(spill.name))
+            )
+        self._line.end_stage()
         with self._env.begin(write=True) as txn:
             put_head(txn, self._tables, self._record, mark, beat)
         if check:
@@ -149,6 +179,7 @@ class Loader:
             shutil.rmtree(self._generation, ignore_errors=True)
 
     def _close(self) -> None:
+        self._line.close()
         self._env.close()
         for spill in self._spills:
             spill.close()
@@ -179,10 +210,7 @@ def audit(txn: Any, tables: Tables, view: View) -> None:
     if tombstones != set(view.tombstones()):
         raise Damaged("the catalog's list of tombstones does not match its leaves")
     if stored_format > 1:
-        indexed = groupby(
-            txn.cursor(tables.digests).iternext(values=False), lambda r: r[:SUM_BYTES]
-        )
-        sums = [(start, checksum(rows).to_bytes(8)) for start, rows in indexed]
+        sums = sums_of(txn.cursor(tables.digests).iternext(values=False))
         if sums != list(txn.cursor(tables.sums)) or any(
             txn.get(start, None, tables.sums) != total for start, total in sums
         ):

@@ -236,6 +236,7 @@ class Catalog:
 
     def begin(self) -> "Draft":
         view = self.view()
+        self._env.reader_check()  # a killed reader would keep every old page from being reused
         return Draft(self._env.begin(write=True), self._tables, view, self.data)
 
     def close(self) -> None:
@@ -277,7 +278,8 @@ class Draft:
         txn.cursor(tables.leaves).putmulti([stored(*change) for change in changes])
         txn.cursor(tables.buckets).putmulti(buckets)
         self._index(derived.digests)
-        derived.write_small_indexes(txn, tables, self.record.version)
+        for table, keys in derived.small_indexes(tables, self.record.version):
+            put_keys(txn, table, keys)
         txn.put(version, seal(FORMAT, delta), db=tables.deltas)
         txn.put(version, seal(FORMAT, b"".join(key for key, _ in buckets)), db=tables.touched)
         put_head(txn, tables, self.record, self._mark, None)

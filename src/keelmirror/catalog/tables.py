@@ -126,6 +126,12 @@ def checksum(rows: Iterable[bytes]) -> int:
     return sum(map(zlib.crc32, rows))
 
 
+def sums_of(rows: Iterable[bytes]) -> list[Row]:
+    """For a whole index of digests, or a slice of it, in order."""
+    groups = groupby(rows, lambda row: row[:SUM_BYTES])
+    return [(start, checksum(group).to_bytes(8)) for start, group in groups]
+
+
 def add_sums(txn: Any, tables: Tables, rows: Iterable[bytes]) -> None:
     """Count sorted rows that are new in the index of digests."""
     cursor = txn.cursor(tables.sums)
@@ -182,12 +188,14 @@ class Derived:
                 self.acts += [row + key, leaf.action.encode()[:100] + row + key]
         self.stopped += self.tombstones
 
-    def write_small_indexes(self, txn: Any, tables: Tables, version: int) -> None:
-        put_keys(txn, tables.names, self.names)
-        put_keys(txn, tables.acts, self.acts)
-        put_keys(txn, tables.holds, self.held)
-        put_keys(txn, tables.bundlers, self.bundlers)
-        put_keys(txn, tables.tombstones, map(version_key(version).__add__, self.tombstones))
+    def small_indexes(self, tables: Tables, version: int) -> list[tuple[Any, list[bytes]]]:
+        return [
+            (tables.names, self.names),
+            (tables.acts, self.acts),
+            (tables.holds, self.held),
+            (tables.bundlers, self.bundlers),
+            (tables.tombstones, [*map(version_key(version).__add__, self.tombstones)]),
+        ]
 
 
 def put_keys(txn: Any, table: Any, keys: Iterable[bytes], *, append: bool = False) -> None:

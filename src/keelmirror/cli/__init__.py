@@ -65,7 +65,7 @@ def main() -> None:
     _open_closed_streams()
     name, arguments = sys.argv[1:2], sys.argv[2:]
     if name == ["run"] and arguments[:1] == ["--"] and arguments[1:] and arguments[1][:1] != "-":
-        _quickly(lambda: _run(arguments[1:]))
+        _quickly(lambda: _end(_run(arguments[1:])))
     from keelmirror.gate.below import stand_aside
 
     stand_aside()
@@ -112,7 +112,7 @@ def _start_agent() -> None:
 
 
 def _end(code: int) -> int:
-    """At once, where Python would first free an install's objects one by one."""
+    """At once, where Python would first free its objects one by one."""
     atexit._run_exitfuncs()
     sys.stdout.flush()
     sys.stderr.flush()

@@ -1,20 +1,27 @@
 """Running a command's work with a client of its own."""
 
+import asyncio
+import sys
 from collections.abc import Awaitable, Callable
+from importlib import import_module
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 import uvloop
 
-from keelmirror.client.client import Client
 from keelmirror.client.freshness import installs
 from keelmirror.config import home_path, load_client_config
+from keelmirror.wire.mirror_pool import shake_hands_early
 
+if TYPE_CHECKING:
+    from keelmirror.client.client import Client
+
+_CLIENT = "keelmirror.client.client"
 T = TypeVar("T")
 
 
 def run_with_client(
-    work: Callable[[Client, Path], Awaitable[T]], timeout: float, *, releases: bool = True
+    work: Callable[["Client", Path], Awaitable[T]], timeout: float, *, releases: bool = True
 ) -> T:
     """The work begins with `Client.locate` or `Client.begin`.
 
@@ -24,6 +31,12 @@ def run_with_client(
 
     async def run() -> T:
         installs.begin(None if releases else installs.NO_INSTALL)
+        if _CLIENT not in sys.modules:
+            shaking = asyncio.create_task(shake_hands_early(config.ca))
+            await asyncio.to_thread(import_module, _CLIENT)
+            shaking.cancel()
+        from keelmirror.client.client import Client
+
         client = Client(config, home, timeout=timeout)
         try:
             result = await work(client, home)

@@ -63,8 +63,9 @@ def install(**options: Any) -> int:
     """Install a project's lockfile into node_modules or .venv: all of it, or nothing.
 
     It reads package-lock.json, pnpm-lock.yaml, uv.lock and pylock.toml, and makes the tree that
-    their installer would. Install scripts, builds, and lockfiles that it does not understand go to
-    that installer, under `keel run`. So do those of Yarn, Bun, Poetry, PDM, Pipenv, Cargo and Go.
+    their installer would. It runs scripts and builds below the gate. Lockfiles that it does not
+    understand go to their installer, under `keel run`. So do those of Yarn, Bun, Poetry, PDM,
+    Pipenv, Cargo and Go.
     """
     if options.pop("allow_unknown_files"):
         os.environ[ALLOW_UNKNOWN] = "1"  # for the installers that it runs too

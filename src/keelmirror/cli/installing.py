@@ -18,18 +18,19 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from keelmirror.cli.install_builds import Builds
     from keelmirror.install.locks import TreeLocks
+    from keelmirror.install.relay import Answer, Order
 
     Options = dict[str, Any]
     Report = dict[str, Any]
     ShowProgress = Callable[[int, int, int], None]
 
 _SILENCE_SECONDS = 10
-# Should this process be killed, that one keeps the trees' locks until the installer has ended.
-# The installer does not get them itself, since a daemon that a script starts would keep them.
-_HOLD_LOCKS = """read -r line
-while read -r line < /proc/$1/stat; do case $line in *") Z "*) exit;; esac; sleep 0.1; done"""
+_JS_LOCKS = "package-lock.json", "pnpm-lock.yaml"
+_SIGNS_OF_SCRIPTS = b"allowScripts", b"allowBuilds", b"onlyBuilt", b'"prepare"', b'"postinstall"'
 _FLAGS = {"--ignore-scripts": "ignore_scripts", "--json": "as_json", "--no-dev": "no_dev"}
+_FLAGS |= dict.fromkeys(("--compile", "--compile-bytecode"), "bytecode")
 
 
 def usual_options(arguments: list[str]) -> Options | None:
@@ -77,8 +78,13 @@ def _install(options: Options) -> int:
     began, env, held = time.monotonic(), dict(os.environ), list["TreeLocks"]()
     leaves_agent = not options.get("no_agent")
     env |= held_by_ancestors(env)
-    options = options | {"takes_leftovers": True}
+    likely = _likely_to_run_in(options, env)
+    options = options | {"takes_leftovers": True, "runs_commands": True, "runs_builds": True}
     try:
+        if likely:
+            _Gated(options, env).expect(os.getcwd(), [f"{os.getcwd()}/{likely}"])
+        elif leaves_agent and _goes_to_installer(options, env):
+            leave_agent()  # which that needs, and which starts meanwhile
         while True:
             options = options | {"began": time.time_ns()}
             report = _lay_and_complete(options, env, held)
@@ -87,6 +93,8 @@ def _install(options: Options) -> int:
                 break
             options = options | {"only": report["postponed"], "earlier": report}
     finally:
+        if commands := sys.modules.get("keelmirror.cli.install_commands"):
+            commands.close_unused()
         for locks in held:
             locks.release()
     lines = report["summary"]
@@ -96,6 +104,43 @@ def _install(options: Options) -> int:
     if leaves_agent:
         leave_agent()
     return 0
+
+
+def _likely_to_run_in(options: Options, env: dict[str, str]) -> str:
+    """A guess at a new tree with builds or scripts, since those wait longest for the gate.
+
+    It is of the commonest cases alone.
+    """
+    is_usual = options.get("folder", ".") == "." and "UV_PROJECT_ENVIRONMENT" not in env
+    if not is_usual or any(map(options.get, ("requirements", "only", "ignore_scripts"))):
+        return ""
+
+    def text(name: str) -> bytes:
+        with open(name, "rb") as file:
+            return file.read()
+
+    try:
+        names = set(os.listdir())
+        if "uv.lock" in names and names.isdisjoint((".venv", "package.json")):
+            is_package = b'\nsource = { editable = "." }' in text("uv.lock")
+            return ".venv" if is_package and b'"uv_build"' not in text("pyproject.toml") else ""
+        if names.isdisjoint(_JS_LOCKS) or not names.isdisjoint(("node_modules", "uv.lock")):
+            return ""
+        if os.path.exists(f"{launcher.home_of(env)}/agent"):  # then the gate is up in time
+            return ""
+        stated = b"".join(map(text, names & {"package.json", "pnpm-workspace.yaml"}))
+    except OSError:
+        return ""
+    return "node_modules" if any(it in stated for it in _SIGNS_OF_SCRIPTS) else ""
+
+
+def _goes_to_installer(options: Options, env: dict[str, str]) -> bool:
+    """A guess, on a machine that has had no agent."""
+    if options.get("requirements") or os.path.exists(f"{launcher.home_of(env)}/agent"):
+        return False
+    return any(
+        os.path.exists(f"{options.get('folder', '.')}/{it}") for it in ("yarn.lock", "bun.lock")
+    )
 
 
 def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLocks]) -> Report:
@@ -111,10 +156,11 @@ def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLock
     locks = [fd for it in held for fd in it.descriptors]
     ended = options | {"only": report["handed_over"], "environments": report["environments"]}
     ended["has_ended"] = True
+    from keelmirror.cli.install_commands import run_commands
     from keelmirror.errors import Cause, KeelError
 
     try:
-        paths = _run_commands(report, env, locks, not options.get("is_repeated"))
+        paths = run_commands(report, env, locks, not options.get("is_repeated"))
     except KeelError as error:
         if error.exit_code != Cause.REVOKED or not (found := _leftovers_behind(ended, env, held)):
             raise
@@ -191,16 +237,29 @@ def lay_only(options: Options) -> None:
 def _lay_trees(options: Options, env: dict[str, str], held: list[TreeLocks]) -> Report:
     """If there are commands to run, it adds the locks to `held`."""
     bar = _ProgressLine() if sys.stderr.isatty() else None
+    gated = _Gated(options, env)
     try:
-        found = None if options.get("timeout") else _in_agent(options, env, held, bar)
-        return found or _here(options, env, held, bar)
+        report = None if options.get("timeout") else _in_agent(options, env, held, bar, gated)
+        if not report:
+            gated.close()
+            report = _here(options, env, held, bar, gated)
     finally:
+        code = gated.close()
         if bar:
             bar.clear()
+    if code and not (report["commands"] or report.get("leftovers")):
+        from keelmirror.cli.report import Failure
+
+        raise Failure("a build was refused", code if code > 0 else 128 - code)
+    return report
 
 
 def _in_agent(
-    options: Options, env: dict[str, str], held: list[TreeLocks], show: ShowProgress | None
+    options: Options,
+    env: dict[str, str],
+    held: list[TreeLocks],
+    show: ShowProgress | None,
+    gated: _Gated,
 ) -> Report | None:
     """None if there is no agent that would write the same files as this process.
 
@@ -216,6 +275,12 @@ def _in_agent(
     while "progress" in answer:
         if show and answer["progress"]:
             show(*answer["progress"])
+        if "expected" in answer:
+            gated.expect(*answer["expected"])
+            if commands := sys.modules.get("keelmirror.cli.install_commands"):
+                commands.load_for_jobs(answer["expected"][0])
+        if "order" in answer:
+            gated.follow(answer["order"], lambda it: agent.tell({"answer": it}))
         answer = agent.hear()
     is_report = "warnings" in answer  # an older agent has judged too little
     if is_report and (answer["commands"] or answer.get("leftovers")):
@@ -226,6 +291,32 @@ def _in_agent(
     agent.close()
     _check(answer)
     return answer if is_report else None
+
+
+class _Gated:
+    """What the pipeline has this process start below the gate, before it reports."""
+
+    def __init__(self, options: Options, env: dict[str, str]) -> None:
+        self._options, self._env = options, env
+        self._builds: Builds | None = None
+
+    def expect(self, folder: str, roots: list[str]) -> None:
+        self.close()  # of an earlier attempt
+        self._folder, self._roots = folder, roots
+        if self._options.get("runs_commands"):
+            from keelmirror.cli.install_commands import start_early
+
+            start_early(self._env, folder, roots)
+
+    def follow(self, order: Order, answer: Callable[[Answer], object]) -> None:
+        from keelmirror.cli.install_builds import Builds
+
+        self._builds = self._builds or Builds(self._env, self._folder, self._roots, answer)
+        self._builds.follow(order)
+
+    def close(self) -> int:
+        builds, self._builds = self._builds, None
+        return builds.close() if builds else 0
 
 
 def _check(answer: dict[str, Any]) -> None:
@@ -239,7 +330,11 @@ def _check(answer: dict[str, Any]) -> None:
 
 
 def _here(
-    options: Options, env: dict[str, str], held: list[TreeLocks], show: ShowProgress | None
+    options: Options,
+    env: dict[str, str],
+    held: list[TreeLocks],
+    show: ShowProgress | None,
+    gated: _Gated,
 ) -> Report:
     import gc
 
@@ -250,15 +345,17 @@ def _here(
     reads_twice = all(map(os.path.isfile, options.get("requirements", ())))  # as no pipe does
     plans_ahead = is_fresh and reads_twice and not options.get("has_ended")
     ahead = PlanningAhead(options, env) if plans_ahead else None
-    from keelmirror.client.selection.early import connect_for_install
     from keelmirror.install.tuning import tune_process
 
     tune_process()
+    from keelmirror.client.selection.early import connect_for_install
+
     connect_for_install(is_fresh=is_fresh)
     from keelmirror.cli.connecting import run_with_client
 
     async def run(client: Any, home: Any) -> tuple[Report, Any, int]:
         import asyncio
+        from contextlib import suppress
 
         def load() -> None:
             import keelmirror.install.messages  # noqa: F401
@@ -286,8 +383,19 @@ def _here(
         await asyncio.to_thread(load)
         from keelmirror.install import messages, pipeline, planning
         from keelmirror.install.locks import TreeLocks
+        from keelmirror.install.relay import Relay
 
         request = planning.request_of(options, os.getcwd(), env, home)
+        loop = asyncio.get_running_loop()
+
+        def answer(said: Answer) -> None:
+            with suppress(RuntimeError):  # the loop has ended
+                loop.call_soon_threadsafe(relay.hear, said)
+
+        relay = Relay(lambda order: gated.follow(order, answer))
+        request = request._replace(
+            expect_commands=gated.expect, relay=relay if options.get("runs_builds") else None
+        )
         held.append(locks := TreeLocks(env))
         installed = await pipeline.install(
             client, request, locks, require_clear, show, begun, None, move_names
@@ -313,74 +421,6 @@ def _keep_to_budget(home: Any, cache_bytes: int) -> None:
         from keelmirror.agent.caches.pruning import try_pruning
 
         try_pruning(home, cache_bytes)
-
-
-def _run_commands(
-    report: Report, env: dict[str, str], locks: list[int], may_repeat: bool
-) -> list[str]:
-    """If one fails and it `may_repeat`, gives the paths that may have been in its way.
-
-    Not those that it has changed: they would be put back half made, over a good run's output.
-    """
-    import pickle
-    import shlex
-
-    from keelmirror.cli.report import Failure, note
-    from keelmirror.errors import Refused
-    from keelmirror.install.trees.npm.generated import snapshot
-
-    for command, (at_end, in_the_way) in zip(report["commands"], report["endings"], strict=True):
-        argv, reason, own, folder = command
-        before = {it: snapshot(it) for it in in_the_way if may_repeat}
-        try:
-            code = _run(argv, reason, env | own, folder, locks)
-        finally:
-            if step := pickle.loads(at_end):
-                step()
-        if code == 1 and (unchanged := [it for it in before if snapshot(it) == before[it]]):
-            return unchanged
-        if code:
-            message = f"`{shlex.join(argv)}` failed"
-            if stops := "postponed_for" in report and pickle.loads(report["postponed_for"]):
-                note(f"keel: {message}")
-                raise Refused(stops)
-            raise Failure(message, code if code > 0 else 128 - code)
-    for step in report["after"]:
-        pickle.loads(step)()
-    return []
-
-
-def _run(argv: list[str], reason: str, env: dict[str, str], folder: str, locks: list[int]) -> int:
-    import shlex
-    import subprocess
-
-    from keelmirror.cli.report import note
-
-    note(f"keel: {reason}, so running `{shlex.join(argv)}`")
-    command = [sys.executable, "-P", "-m", "keelmirror", "run", "--", *argv]
-    variables = env | _absolute_settings() | {"KEEL_LAY_FIRST": "0"}
-    with subprocess.Popen(command, cwd=folder, env=variables, stdout=sys.stderr) as installer:
-        try:
-            with subprocess.Popen(
-                ["/bin/sh", "-c", _HOLD_LOCKS, "keel-locks", str(installer.pid)],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
-                pass_fds=locks,
-            ) as holder:
-                try:
-                    return installer.wait()
-                finally:
-                    holder.kill()
-        finally:
-            installer.kill()
-
-
-def _absolute_settings() -> dict[str, str]:
-    """The installer runs in another folder, which must not change whom it trusts."""
-    from keelmirror.config import config_path, home_path
-
-    return {"KEEL_CONFIG": str(config_path()), "KEEL_HOME": str(home_path())}
 
 
 def leave_agent() -> None:

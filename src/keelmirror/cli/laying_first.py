@@ -8,8 +8,8 @@ always, and reports whatever went wrong here.
 import os
 
 # With 1, the installer neither downloads nor unpacks. Off since its cache then stays empty, which a
-# later --offline needs, and judging the tree afterwards costs much of the gain. Turn it on for
-# a cold `uv sync` on a machine that is thrown away. See journal/laying-before-the-installer.md.
+# later --offline needs. Turn it on for pnpm on a machine that is thrown away: a cold install then
+# takes 0.55 of the time. uv gains little. See journal/verdicts-in-shared-memory.md.
 SWITCH = "KEEL_LAY_FIRST"
 _LEAST_BYTES = 20_000  # of a lockfile. With fewer packages, a second start of keel costs more
 _PNPM = "pnpm", "install", "--frozen-lockfile"

@@ -22,7 +22,7 @@ def _run(role: str, peers: str, path: Path) -> None:
     config = load_node_config(path)
     if config.name not in [peer.name for peer in getattr(config, peers)]:
         raise UsageError(f"{path} is for {config.name}, which is not among its {peers}")
-    run_node(config, main)
+    run_node(config, role, main)
 
 
 def _command(role: str, peers: str, summary: str) -> click.Command:

@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import AsyncGenerator, Iterable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Iterable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 from pathlib import Path
@@ -33,6 +33,7 @@ from keelmirror.client.transfer.downloads import (
 from keelmirror.client.transfer.fetcher import Fetcher
 from keelmirror.client.upstream import Upstream
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, ClientConfig, Peer
+from keelmirror.ecosystems import may_bundle
 from keelmirror.ecosystems.linked import is_linked, tagged
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.targets import Target
@@ -192,17 +193,36 @@ class Client:
             self._replicas = await find_replicas(self._link, self._replicas, self.timeout)
         return self._replicas
 
-    async def refresh(self, *, current: bool = False) -> Statement:
-        """The newest beat. With `current`, it tries for about 2 s for one that holds every write
-        saved so far.
-        """
+    async def catch_up(self) -> int:
+        """Try for about 2 s for a beat that holds every write saved so far. Says when it began."""
+        started = self._link.clock.since_boot()
+        self._fetcher.begin()
+        await self._link.catch_up(started)
+        return started
+
+    async def refresh(self, *, current: bool | Awaitable[int] = False) -> Statement:
+        """The newest beat. With `current`, after a `catch_up`, which may have been begun before."""
+        if not current and (head := self._head_at_hand()):
+            return head
         started, deadline = self._link.clock.since_boot(), Patience(self.timeout).deadline()
         install = installs.began()
-        self._fetcher.begin()
-        if current:
-            await self._link.catch_up(started)
+        if current is False:
+            self._fetcher.begin()
+        else:
+            started = await (self.catch_up() if current is True else current)
         head = await self._fetcher.questions.fresh_head(install, started, deadline)
         await self._link.trusted.sync()
+        return head
+
+    def _head_at_hand(self) -> Statement | None:
+        """What `refresh` would give, if it would wait for nothing. An agent asks for each file."""
+        link = self._link
+        link.reload()
+        trusted, head = link.trusted, link.trusted.head
+        if not (head and head == trusted.on_disk and link.answered >= installs.began()):
+            return None
+        if not (link.listening and trusted.is_recent(head.dated)) or trusted.staleness(head):
+            return None
         return head
 
     async def fetch(
@@ -226,9 +246,28 @@ class Client:
         downloads = CachedDownloads(self._cache, progress, large=large, all_or_nothing=True)
         downloads.connections = connections
         lookup = Lookup(self._link, self._fetcher, targets, downloads, wasted=wasted)
+        if delivery := self._deliver_at_once(lookup, downloads):
+            return delivery
         head, files, _ = await self._release(lookup, from_upstream=True)
         lookup.downloads = None
         return Delivery(head, files, downloads, self._final_check(lookup, files))
+
+    async def fetch_if_at_hand(self, file: Target, seconds: float) -> Delivery | None:
+        """A small file that is allowed and here, or that a prefetch brings so soon. It sends no
+        request and refuses nothing, which is left to `fetch`.
+        """
+        downloads = CachedDownloads(self._cache)
+        lookup = Lookup(self._link, self._fetcher, [file], downloads)
+        await self._fetcher.await_others(lookup.prefixes, seconds, files=True)
+        return self._deliver_at_once(lookup, downloads)
+
+    def _deliver_at_once(self, lookup: Lookup, downloads: CachedDownloads) -> Delivery | None:
+        if not (decision := self._decide_at_once(lookup)):
+            return None
+        lookup.downloads, check = None, self._final_check(lookup, decision.files)
+        if not any(may_bundle(entry) for each in decision.files for entry in each):
+            check.allowed_by = decision.head
+        return Delivery(decision.head, decision.files, downloads, check)
 
     def begin(self) -> Beginning:
         """Connect, and ask for the time and a beat, while the caller works out what it wants."""
@@ -262,7 +301,19 @@ class Client:
     async def ask_ahead(self, begun: Beginning, prefixes: list[bytes]) -> Beginning:
         """Start on the files of some targets that `deliver` will be given."""
         await begun.located
-        start = HeadStart(self._fetcher, prefixes, self.timeout)
+        saving: list[asyncio.Task[None]] = []
+
+        async def save() -> None:
+            with suppress(KeelError):  # the verdict tries again, and then hears of it
+                await self._link.trusted.sync()
+
+        def save_once() -> None:
+            """Later, that sync would wait for the tree's files too, and the verdict for both."""
+            if not saving and self._link.answered >= begun.install:
+                saving.append(asyncio.create_task(save()))
+                self._looking.update(saving)
+
+        start = HeadStart(self._fetcher, prefixes, self.timeout, save_once)
         self._looking.add(start.task)
         return begun._replace(head_start=start)
 
@@ -404,7 +455,8 @@ class Client:
         """Manifests and metadata, by digest. The entries that name them vouch for them."""
         downloads, wanted, found = CachedDownloads(self._cache), list(blobs), {}
         patience = Patience(timeout or self.timeout)
-        await self._fetcher.obtain(wanted, self._fetcher.begin(), patience, downloads)
+        if not downloads.has_at_hand(wanted):
+            await self._fetcher.obtain(wanted, self._fetcher.begin(), patience, downloads)
         for blob in wanted:
             if downloads.lacks(blob):
                 raise Refused([unavailable(Target(digest=blob.digest), "it", patience.trouble)])
@@ -416,14 +468,19 @@ class Client:
 
     async def blobs_ahead(self, blobs: Iterable[Blob]) -> dict[bytes, bytes]:
         """As `blobs`, for work ahead of an installer, which must not wait for what is lost."""
-        task = asyncio.ensure_future(self.blobs(wanted := list(blobs)))
+        task = asyncio.ensure_future(self._blobs_kept(wanted := list(blobs)))
         try:
             done, _ = await asyncio.wait([task], timeout=SLOW_SECONDS)
             if done or not (lost := await self.lost.among(wanted, self.head)):
                 return await task
         finally:
             task.cancel()
-        return await self.blobs(it for it in wanted if it.digest.hex() not in lost)
+        return await self._blobs_kept([it for it in wanted if it.digest.hex() not in lost])
+
+    async def _blobs_kept(self, blobs: list[Blob]) -> dict[bytes, bytes]:
+        for digest, content in (found := await self.blobs(blobs)).items():
+            self._cache.ahead.put(digest, content)
+        return found
 
     async def blobs_if_prompt(self, blobs: Sequence[Blob]) -> dict[bytes, bytes] | None:
         """None if they do not come soon, and third parties may have the archives instead."""
@@ -489,6 +546,11 @@ class Client:
             raise Refused(refusals, min([decision.head.version, *proved]))
         return decision
 
+    def _decide_at_once(self, lookup: Lookup) -> Decision | None:
+        with installs.part_of(lookup.install):
+            head = self._head_at_hand()
+        return lookup.decide_by_facts(head) if head else None
+
     async def _decide(
         self,
         lookup: Lookup,
@@ -498,6 +560,8 @@ class Client:
         strict: bool = False,
         again: bool = False,
     ) -> Decision:
+        if decision := self._decide_at_once(lookup):
+            return decision
         if not (again and lookup.evidence.stands()):
             await lookup.prove()
         if from_upstream:

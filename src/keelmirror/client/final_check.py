@@ -27,7 +27,7 @@ class FinalCheck:
         self._find_bundles, self._decide = bundles, decide
         self.carriers: dict[Target, Entry] = {}  # by bundled package, once it has run
         self._bundled: Lookup | None = None
-        self._allowed_by: Statement | None = None
+        self.allowed_by: Statement | None = None  # the beat of the last decision on all of it
 
     async def run(self, *before: Awaitable[object]) -> Statement:
         """The beat that allows them once other work has ended. Raises Refused."""
@@ -47,13 +47,13 @@ class FinalCheck:
                 head, _, refusals = await self._decide(self._bundled)
                 refuse_carriers(self.carriers, refusals)
             if self._evidence.permits_release(head):
-                self._allowed_by = head
+                self.allowed_by = head
                 return head
 
     async def confirm(self) -> None:
         """As `run`, but free while the catalog is unchanged and the last one's beat is fresh."""
         self._link.reload()
-        last, head = self._allowed_by, self._link.trusted.head
+        last, head = self.allowed_by, self._link.trusted.head
         if not (
             last and head and last.record == head.record and self._evidence.permits_release(last)
         ):

@@ -1,7 +1,7 @@
 """Files that are asked for before their receiver exists, since its code is still loading."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
 from keelmirror.client.selection.patience import Patience
@@ -14,7 +14,10 @@ from keelmirror.verify.leaves import Entry
 class HeadStart:
     """It stands in for the receiver. The call that takes it over judges every file anew."""
 
-    def __init__(self, fetcher: Fetcher, prefixes: list[bytes], timeout: float) -> None:
+    def __init__(
+        self, fetcher: Fetcher, prefixes: list[bytes], timeout: float, on_files: Callable[[], None]
+    ) -> None:
+        self._on_files = on_files
         self._receiver = asyncio.Future[Receiver]()
         self._arrived: list[Arrival] = []
         self._files = self._size = 0
@@ -50,6 +53,7 @@ class HeadStart:
         return await (await asyncio.shield(self._receiver)).select(entries)
 
     def take(self, arrivals: Sequence[Arrival]) -> None:
+        self._on_files()
         if self._receiver.done():
             self._receiver.result().take(arrivals)
         else:

@@ -88,8 +88,8 @@ class Lookup:
         """Only what has no file of its own needs more than its own leaves for a verdict."""
         if self.downloads:
             self.downloads.doomed = False
-        await self._fetcher.prove(self.prefixes, self.evidence, self.patience, self.downloads)
-        await self._prove_wider()
+            await self._fetcher.prove(self.prefixes, self.evidence, self.patience, self.downloads)
+        await self._prove_wider(() if self.downloads else self.prefixes)
         self.verdicts = [self._verdict(at) for at in range(len(self.targets))]
         known = len(self._wider)
         self.widen([at for at, it in enumerate(self.verdicts) if it and it.state is State.UNLISTED])
@@ -98,8 +98,8 @@ class Lookup:
             for at in self._wider:
                 self.verdicts[at] = self._verdict(at)
 
-    async def _prove_wider(self) -> None:
-        if keys := [key for each in self._wider.values() for key in each]:
+    async def _prove_wider(self, beside: Sequence[bytes] = ()) -> None:
+        if keys := [*beside, *(key for each in self._wider.values() for key in each)]:
             await self._fetcher.prove(keys, self.evidence, self.patience)
 
     def _verdict(self, position: int) -> Verdict | None:
@@ -170,6 +170,26 @@ class Lookup:
             if self.evidence.permits_release(head) and not overtaken:
                 return Decision(head, files, refusals)
             await self.prove()
+
+    def decide_by_facts(self, head: Statement) -> Decision | None:
+        """Without a wait, if facts allow every target and the cache has the bytes. Else None."""
+        facts, evidence = self._link.facts, self.evidence
+        if self._wider or not evidence.use_facts or (self.downloads and not self.downloads.caches):
+            return None
+        findings, verdicts = {}, []
+        for target, prefix in zip(self.targets, self.prefixes, strict=True):
+            if not ((found := facts.get(prefix)) and evidence.usable(found)):
+                return None
+            if (verdict := target.verdict(found.leaves)).state:
+                return None
+            findings[prefix] = found
+            verdicts.append(verdict)
+        files = [list(it.files) for it in verdicts]
+        if self.downloads and not self.downloads.has_at_hand([it for each in files for it in each]):
+            return None
+        evidence.findings |= findings
+        self.verdicts = [*verdicts]
+        return Decision(head, files, []) if evidence.permits_release(head) else None
 
     def _half_published(self) -> list[Refusal]:
         """Of targets that are whole versions, and all proved."""

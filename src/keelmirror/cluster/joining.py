@@ -60,7 +60,7 @@ class JoiningMirror:
             except BlockingIOError:
                 raise KeelError(f"a mirror is already running on {self._folder}") from None
             self._load()
-            run_node(uvloop.run(self._get_in()), self._serve)
+            run_node(uvloop.run(self._get_in()), "mirror", self._serve)
 
     def _load(self) -> None:
         """At another address it is another mirror, since its disk may be a copy of one's."""

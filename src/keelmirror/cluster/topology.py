@@ -60,6 +60,8 @@ class Node(Section, frozen=True):
                 raise ValueError("a port is needed")
         except ValueError as error:
             raise KeelError(f"{name}: cannot use its address: {error}") from None
+        if self.listen.startswith(":"):
+            node = msgspec.structs.replace(node, listen=f"0.0.0.0{self.listen}")
         if not node.tls and not is_loopback(node.host):
             raise KeelError(f"{name}: {url} is not on loopback, so it must use https")
         return node

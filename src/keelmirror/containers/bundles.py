@@ -2,7 +2,14 @@
 
 import os
 
-from keelmirror.containers.image import UNREADABLE, Image, MadeFromFolder, UnknownImage, read_json
+from keelmirror.containers.image import (
+    UNREADABLE,
+    Image,
+    MadeFromFolder,
+    UnknownBase,
+    UnknownImage,
+    read_json,
+)
 
 _NOTE = "keel-image.json"  # in containerd's bundle, which lasts as long as the container runs
 
@@ -47,7 +54,7 @@ def _of_containerd(bundle: str, home: str, running: bool) -> tuple[list[Image], 
     if root := docker.root_of(bundle):
         return docker.images_of(bundle, root)
     if docker.is_build_step(bundle):
-        return [], ""
+        raise UnknownBase
     if running and os.path.exists(f"{bundle}/{_NOTE}"):
         return [Image(**read_json(bundle, _NOTE))], os.readlink(f"{bundle}/work").rsplit("/", 3)[0]
     images, store = containerd.images_of(bundle, home, running=running)

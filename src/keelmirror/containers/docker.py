@@ -7,7 +7,7 @@ in containerd, only the record of the container is Docker's.
 import os
 
 from keelmirror.containers import containerd
-from keelmirror.containers.image import Image, UnknownImage, read_json, sha256_of
+from keelmirror.containers.image import Image, UnknownBase, UnknownImage, read_json, sha256_of
 
 NAMES = "repositories.json"
 _CONFIGS = "imagedb/content/sha256"
@@ -52,6 +52,8 @@ def images_of_step(bundle: str, lower: list[str]) -> tuple[list[Image], str]:
     """
     root = bundle.rsplit("/", 3)[0]
     layers = f"{(store := f'{root}/image/overlay2')}/layerdb/sha256"
+    if not os.path.isdir(store):
+        raise UnknownBase
     if not (lower and os.path.isdir(layers)):
         return [], ""
     chains = {_text(f"{layers}/{it}/cache-id"): it for it in os.listdir(layers)}

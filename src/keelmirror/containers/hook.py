@@ -13,6 +13,7 @@ from keelmirror.containers.image import (
     UNREADABLE,
     Image,
     MadeFromFolder,
+    UnknownBase,
     UnknownImage,
     parse_json,
     patience,
@@ -66,7 +67,8 @@ def _refusal(bundle: str, home: str, strict: bool, allow_unknown: bool) -> str:
         ):
             return stop
         unknown = f"refused a container whose image is not known: {error}; next: {_WAY_OUT}"
-        return "" if allow_unknown else unknown
+        ends_all_builds = isinstance(error, UnknownBase) and not strict
+        return "" if allow_unknown or ends_all_builds else unknown
     return _stop(images, store, home, strict)
 
 

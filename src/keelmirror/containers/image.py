@@ -25,6 +25,11 @@ class UnknownImage(Exception):
     """The message says why it cannot be told."""
 
 
+class UnknownBase(UnknownImage):
+    def __init__(self) -> None:
+        super().__init__("it is a step of BuildKit outside Docker's overlay2 store")
+
+
 class MadeFromFolder(UnknownImage):
     def __init__(self, images: "list[Image] | None" = None, store: str = "") -> None:
         super().__init__("it was made from a folder")

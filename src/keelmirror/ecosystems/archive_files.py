@@ -95,8 +95,12 @@ def tidy_path(name: str) -> str:
     return name
 
 
+def most_unpacked(size: int) -> int:
+    return UNPACKED_ALLOWANCE + MAX_RATIO * size
+
+
 def check_limits(size: int, files: int, unpacked: int) -> None:
     if files > MAX_MEMBERS:
         raise KeelError(f"it holds more than the limit of {MAX_MEMBERS:,} files")
-    if unpacked > (limit := UNPACKED_ALLOWANCE + MAX_RATIO * size):
+    if unpacked > (limit := most_unpacked(size)):
         raise KeelError(f"it unpacks to more than {limit:,} bytes, the limit for its size")

@@ -48,6 +48,14 @@ class Offer(NamedTuple):
     address: str = ""  # if it is not the registry's usual one
 
     @property
+    def yanked(self) -> str | None:
+        """The reason, if it is. An upstream may yank single files."""
+        if not self.record:
+            return self.notice
+        yanked = self.record.fields.get("yanked")
+        return (yanked if isinstance(yanked, str) else "") if yanked else None
+
+    @property
     def is_lost(self) -> bool:
         """Whether a restore has lost all that describes it."""
         return not self.record and self.entry.manifest == LOST_MANIFEST

@@ -21,6 +21,7 @@ from keelmirror.errors import KeelError
 from keelmirror.verify.leaves import Blob, Entry, State
 
 HASHES = {"sha256": 64, "sha512": 128, "sha384": 96, "sha224": 56, "sha1": 40, "md5": 32}
+_HEX = re.compile("[0-9a-f]+")
 MAX_FILES = 100_000
 MAX_NOTICE = 1000
 MAX_PAGE_BYTES = 256 << 20
@@ -247,9 +248,9 @@ def is_contradicted(entry: Entry, hashes: Mapping[str, str]) -> bool:
 def usable_hashes(stated: Mapping[str, object]) -> dict[str, str]:
     found = {name.lower(): str(text).lower() for name, text in stated.items()}
     return {
-        name: found[name]
+        name: text
         for name, digits in HASHES.items()
-        if re.fullmatch(f"[0-9a-f]{{{digits}}}", found.get(name, ""))
+        if (text := found.get(name)) and len(text) == digits and _HEX.fullmatch(text)
     }
 
 

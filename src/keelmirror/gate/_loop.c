@@ -1,36 +1,30 @@
-/* The gate's loop: it finds the file that a paused call means, and asks Python about what it does not
- * know to be clean. It knows no ecosystem. plain_loop.py is the same in Python, and loop.py says more. */
+/* The gate's loop: it finds the file that a paused call means, and asks Python about what its table
+ * does not show to be clean. plain_loop.py is the same in Python without a table, and loop.py says more. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <fcntl.h>
 #include <linux/seccomp.h>
 #include <poll.h>
-#include <pthread.h>
 #include <signal.h>
-#include <stdatomic.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
+#include <sys/mman.h>
 #include <sys/uio.h>
 
-enum { READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM, ACCESS }; /* as in kernel.py */
-enum { FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED, AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY }; /* questions, as in loop.py */
-enum { NO, YES, THIS_ONCE, AGAIN };                                    /* answers */
-enum { JOINING = -0x6b65656c, HEAD = 512, SLOTS = 1 << 15, PAGE = 4096, LONG_PATH = 2 * PATH_MAX + 64 };
-enum { NOT_READING = O_WRONLY | O_TRUNC | O_EXCL | O_DIRECTORY | O_PATH };
-enum { OPENAT2 = 437, IN_ROOT = 0x10, TRUSTED_NS = 10000000, SETTLED_NS = 20000000 };
+#include "_table.h"
+
+enum { READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM, ACCESS, CONFINE }; /* as in kernel.py */
+enum { FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED, AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY,
+       LEVEL, EXPIRED, CONFINING }; /* questions, as in plain_loop.py */
+enum { JOINING = -0x6b65656c, PAGE = 4096, LONG_PATH = 2 * PATH_MAX + 64, OPENAT2 = 437, IN_ROOT = 0x10 };
 static const char GO_STARTS[] = "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size"; /* by opening this */
 static const char LIST[] = "/etc/ld.so.preload", LIBRARY[] = "/keel-gate/restart-before-libasan.so"; /* as in preloading.py */
 
 struct call { uint32_t arch; int32_t number, kind, folder, path; };
-struct magic { uint32_t offset, size; char bytes[24]; };
 struct add_fd { uint64_t id; uint32_t flags, source, target, target_flags; };
-struct gate { int listener; Py_buffer calls, magics; PyObject *ask; };
+struct gate { int listener; Py_buffer calls; PyObject *ask; };
 struct found { int fd, missing; struct stat status; char path[LONG_PATH]; };
 
-static struct slot { uint64_t key, age, stamp; int64_t until; int answer; } slots[SLOTS];
-static pthread_mutex_t slots_lock = PTHREAD_MUTEX_INITIALIZER;
-/* `forget` raises the epoch, and each start, mkdir and rename the age. */
-static _Atomic uint64_t epoch, age, received, receivers;
+static struct table unshared = {0}, *table = &unshared;
+static _Atomic uint64_t received, receivers;
 
 static _Thread_local int again; /* the call is to be decided once more, as its process's user */
 
@@ -45,51 +39,51 @@ static int ask(struct gate *gate, int question, int pid, const char *path, int f
     return answer;
 }
 
-static uint64_t mix(uint64_t hash, const void *data, size_t size) {
-    for (const unsigned char *byte = data; size--; byte++) hash = (hash ^ *byte) * 0x100000001b3;
-    return hash;
-}
-
-static int64_t nanoseconds(struct timespec time) { return (uint64_t)time.tv_sec * 1000000000 + time.tv_nsec; }
-
-static int64_t now(clockid_t clock) {
-    struct timespec time;
-    clock_gettime(clock, &time);
-    return nanoseconds(time);
+static const char *after(const char *text, const char *start) {
+    return strncmp(text, start, strlen(start)) ? NULL : text + strlen(start);
 }
 
 /* It changes when the folder or one above it does. 0 if a further change might not show. */
-static uint64_t stamp_of(const char *folder) {
+static uint64_t stamp_with_all_above(const char *folder) {
     char path[LONG_PATH];
     uint64_t stamp = 1;
-    int64_t settled = now(CLOCK_REALTIME) - SETTLED_NS;
+    int64_t settled = now(CLOCK_REALTIME) - SETTLED_NS, changed = 0;
     for (strcpy(path, folder);;) {
-        struct stat status;
-        if (stat(*path ? path : "/", &status) || nanoseconds(status.st_ctim) > settled) return 0;
-        uint64_t facts[] = {status.st_dev, status.st_ino, nanoseconds(status.st_ctim)};
-        stamp = mix(stamp, facts, sizeof facts);
+        if (!identify(AT_FDCWD, *path ? path : "/", &stamp, &changed) || changed > settled) return 0;
         char *last = strrchr(path, '/');
         if (!last || !path[1]) return stamp;
         *last = 0;
     }
 }
 
-static int folder_answer(struct gate *gate, int pid, const char *folder) {
-    uint64_t since = epoch, key = mix(mix(0xcbf29ce484222325, &since, sizeof since), folder, strlen(folder));
-    struct slot *slot = &slots[(key ^ key >> 32) % SLOTS], fresh = {key, age, 0, now(CLOCK_MONOTONIC), NO};
-    pthread_mutex_lock(&slots_lock);
-    struct slot known = *slot;
-    pthread_mutex_unlock(&slots_lock);
-    if (known.key == key && known.age == fresh.age && fresh.until < known.until) return known.answer;
-    fresh.until += TRUSTED_NS, fresh.stamp = stamp_of(folder);
-    int stands = known.key == key && fresh.stamp && known.stamp == fresh.stamp;
-    fresh.answer = stands ? known.answer : ask(gate, FOLDER, pid, folder, -1);
-    if (fresh.answer == YES) {
-        pthread_mutex_lock(&slots_lock);
-        *slot = fresh;
-        pthread_mutex_unlock(&slots_lock);
+static int ask_about_level(void *gate, const char *folder) { return ask(gate, LEVEL, 0, folder, -1); }
+
+/* A folder may be clean though one above it is not, as beside a stopped package in an environment. */
+static int folder_answer(struct gate *gate, int pid, char *folder) {
+    char *end = folder + strlen(folder);
+    uint64_t hash = hash_of(FOLDER, folder, end), key = mix(hash, table->epoch);
+    uint64_t state = mix(mix(key, table->changes), now(CLOCK_REALTIME) / TRUSTED_NS);
+    if (table->recent[hash % RECENT] == state) return YES;
+    if (!after(folder, "/proc/") && is_clean(table, folder, end, ask_about_level, gate)) return YES;
+    uint64_t stamp = stamp_with_all_above(folder);
+    int answer = stamp && has(table, mix(key, stamp)) ? YES : ask(gate, FOLDER, pid, folder, -1);
+    if (answer == YES) table->recent[hash % RECENT] = state;
+    if (answer == YES && stamp && !has(table, mix(key, stamp))) add(table, mix(key, stamp));
+    return answer;
+}
+
+static void tell_of_made(struct gate *gate, int pid, int kind, const char *path) {
+    const char *end = path + strlen(path), *tree = end_of_tree(path, end);
+    uint64_t epoch = table->epoch, hash = NO_PATH;
+    note_change(table, path, end);
+    if (kind == MOVE || fits_any(table->made, path, end)) table->laid++;
+    for (const char *at = path; tree && at < end; at++) {
+        hash = mix(hash, (unsigned char)*at);
+        if (at >= tree && (at + 1 == end || at[1] == '/')) table->has_told[hash % AGES] = true;
     }
-    return fresh.answer;
+    if (tree && kind == MOVE) table->was_moved[hash % AGES] = true;
+    if (ask(gate, MADE, pid, path, -1) == QUIET && tree && !has(table, quiet_key(epoch, path, tree)))
+        add(table, quiet_key(epoch, path, tree));
 }
 
 static ssize_t peek(int pid, uint64_t address, void *to, size_t size) {
@@ -106,10 +100,6 @@ static int read_name(int pid, uint64_t address, char *name) {
         if (memchr(name + have, 0, size)) return 0;
     }
     return ENAMETOOLONG;
-}
-
-static const char *after(const char *text, const char *start) {
-    return strncmp(text, start, strlen(start)) ? NULL : text + strlen(start);
 }
 
 /* An O_PATH descriptor of what the name means to that process. */
@@ -142,13 +132,13 @@ static const char *below_root(const char *link, const char *real) {
     return size > 1 && !strncmp(real, root, size) && (real[size] == '/' || !real[size]) ? real + size : real;
 }
 
-/* 0 or an errno. With `as_missing`, or if it is, the name's folder is what has to be there. */
+/* 0 or an errno. With `as_missing`, or for missing notes, the name's folder is what has to be there. */
 static int find(int pid, int folder, char *name, int as_missing, struct found *found) {
     char link[32], real[PATH_MAX];
     const char *last = "";
     found->fd = as_missing ? -1 : reach(pid, folder, name);
     if ((found->missing = found->fd < 0)) {
-        if (!as_missing && errno != ENOENT) return errno;
+        if (!as_missing && (errno != ENOENT || !may_be_notes(name))) return errno;
         for (size_t size = strlen(name); size > 1 && name[size - 1] == '/';) name[--size] = 0;
         char *slash = strrchr(name, '/');
         last = slash ? slash + 1 : name;
@@ -169,15 +159,11 @@ static int find(int pid, int folder, char *name, int as_missing, struct found *f
 }
 
 static int archive_answer(struct gate *gate, int pid, struct found *found) {
-    char link[32], head[HEAD];
+    char link[32];
     snprintf(link, sizeof link, "/proc/self/fd/%d", found->fd);
     int answer = YES, fd = open(link, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
     if (fd < 0) return errno == EMFILE || errno == ENFILE ? ask(gate, UNSEEN, pid, "", errno) : YES;
-    ssize_t size = pread(fd, head, HEAD, 0);
-    const struct magic *magic = gate->magics.buf, *end = magic + gate->magics.len / sizeof *magic;
-    while (magic < end && (magic->offset + (ssize_t)magic->size > size || memcmp(head + magic->offset, magic->bytes, magic->size)))
-        magic++;
-    if (magic < end) answer = ask(gate, ARCHIVE, pid, found->path, fd);
+    if (may_be_archive(table, fd)) answer = ask(gate, ARCHIVE, pid, found->path, fd);
     close(fd);
     return answer;
 }
@@ -186,7 +172,7 @@ static int file_answer(struct gate *gate, int pid, struct found *found) {
     if (!found->missing && !S_ISREG(found->status.st_mode)) return YES;
     char *last = strrchr(found->path, '/');
     *last = 0;
-    int answer = folder_answer(gate, pid, *found->path ? found->path : "/");
+    int answer = folder_answer(gate, pid, *found->path ? found->path : (char[]){"/"});
     *last = '/';
     if (answer == THIS_ONCE) return YES;
     if (answer == NO && ask(gate, OPEN, pid, found->path, -1) == NO) return NO;
@@ -200,7 +186,8 @@ static int answer_for(struct gate *gate, int pid, int kind, int folder, char *na
         answer = ask(gate, UNSEEN, pid, "", error);
     else if (error) answer = YES; /* the call fails in the same way, or it is about no file */
     else if (kind == MAKE && !access(found.path, F_OK)) answer = YES; /* as by `mkdir -p` */
-    else if (kind >= MAKE) ask(gate, kind == MOVE_FROM ? MOVING : MADE, pid, found.path, -1);
+    else if (kind == MOVE_FROM) ask(gate, MOVING, pid, found.path, -1);
+    else if (kind >= MAKE) tell_of_made(gate, pid, kind, found.path);
     else if (name[0] == '.' && !name[1] && kind == EXEC)
         answer = folder_answer(gate, pid, found.path) != NO ? YES : ask(gate, RUN_IN, pid, found.path, -1);
     else if (kind < START || !found.missing) answer = file_answer(gate, pid, &found);
@@ -229,17 +216,24 @@ static void decide(struct gate *gate, struct seccomp_notif *paused, struct secco
         give(gate, ask(gate, JOIN, pid, "", -1), reply);
         return;
     }
+    if (call->kind == CONFINE) {
+        ask(gate, CONFINING, pid, "", -1);
+        table->confined++;
+        note_change(table, "", "");
+        return;
+    }
+    if (has_expired(table)) ask(gate, EXPIRED, pid, "", -1);
     uint64_t flags = 0, width = paused->data.arch & 0x80000000 ? UINT64_MAX : UINT32_MAX;
     if (call->kind == READ_HOW) peek(pid, arguments[2] & width, &flags, sizeof flags);
     if (flags & NOT_READING) return;
-    if (call->kind >= START && call->kind != ACCESS) age++;
+    if (call->kind == START || call->kind == EXEC) note_change(table, "", "");
     char name[PATH_MAX], here[] = ".";
     int kind = call->kind, answer = YES, error = kind == START ? 0 : read_name(pid, arguments[call->path] & width, name);
     if (kind == ACCESS) {
         if (!error && !strcmp(name, LIST) && ask(gate, HAS_LIST, pid, "", -1) == YES) reply->flags = 0;
         return;
     }
-    int is_supplied = kind == READ && !error && (!strcmp(name, LIST) || !strcmp(name, LIBRARY));
+    int is_supplied = kind == READ && !error && (!strcmp(name, LIST) || !strcmp(name, LIBRARY) || !strcmp(name, TABLE));
     if (is_supplied && give(gate, ask(gate, SUPPLY, pid, name, -1), reply)) return;
     if (kind == START || (!error && !strcmp(name, GO_STARTS))) kind = START, strcpy(name, "/proc/self/exe");
     if (!error) answer = answer_for(gate, pid, kind, folder, name);
@@ -252,6 +246,18 @@ static void decide(struct gate *gate, struct seccomp_notif *paused, struct secco
     if (answer == NO) reply->error = -EACCES, reply->flags = 0;
 }
 
+/* Waking each side on the other's core makes one thread's call six times as quick. But it also puts
+ * threads that take turns on one core, so it is on only while few do. Linux 6.6 was the first to have it. */
+static void choose_wakeups(struct gate *gate, int pid) {
+    static _Atomic int last, turns, is_on;
+    turns += atomic_exchange(&last, pid) != pid;
+    if (received % 32 != 1) return;
+    int wanted = turns <= 8;
+    if (wanted != is_on) ioctl(gate->listener, _IOW('!', 4, uint64_t), (unsigned long)wanted);
+    is_on = wanted;
+    turns = 0;
+}
+
 /* Until another thread has taken over, or nothing is left below the gate. */
 static void run(struct gate *gate) {
     while (!receivers) {
@@ -262,6 +268,7 @@ static void run(struct gate *gate) {
         }
         received++;
         receivers--;
+        choose_wakeups(gate, paused.pid);
         struct seccomp_notif_resp reply = {paused.id, 0, 0, 1 /* let the call go on */};
         decide(gate, &paused, &reply);
         if (again) {
@@ -276,25 +283,118 @@ static void run(struct gate *gate) {
 
 static PyObject *serve(PyObject *module, PyObject *arguments) {
     struct gate gate;
-    if (!PyArg_ParseTuple(arguments, "iy*y*O", &gate.listener, &gate.calls, &gate.magics, &gate.ask)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "iy*O", &gate.listener, &gate.calls, &gate.ask)) return NULL;
     Py_BEGIN_ALLOW_THREADS
     run(&gate);
     Py_END_ALLOW_THREADS
-    PyBuffer_Release(&gate.calls), PyBuffer_Release(&gate.magics);
+    PyBuffer_Release(&gate.calls);
     Py_RETURN_NONE;
 }
 
+static PyObject *prepare(PyObject *module, PyObject *arguments) {
+    const char *rules;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(arguments, "y#", &rules, &size)) return NULL;
+    if (size != offsetof(struct table, epoch)) return PyErr_Format(PyExc_ValueError, "the rules have another size");
+    /* A kernel that has given the mark a meaning takes it in this call, and then nothing is shared. */
+    uint64_t how[] = {O_RDONLY | O_CLOEXEC | JUDGED, 0, 0};
+    int fd = syscall(OPENAT2, AT_FDCWD, "/", how, sizeof how);
+    if (fd >= 0) close(fd), fd = -1;
+    else fd = syscall(SYS_memfd_create, "keel-gate", 3 /* it is closed on exec, and can be sealed */);
+    struct table *shared = MAP_FAILED;
+    if (fd >= 0 && !ftruncate(fd, sizeof *table) && !fcntl(fd, 1033, 7 /* its size is final */))
+        shared = mmap(NULL, sizeof *table, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    if (shared != MAP_FAILED) table = shared;
+    else if (fd >= 0) close(fd), fd = -1;
+    memcpy(table->rules, rules, size);
+    table->until_boot = table->until_real = INT64_MAX;
+    return PyLong_FromLong(fd);
+}
+
 static PyObject *forget(PyObject *module, PyObject *nothing) {
-    epoch++;
+    table->epoch++;
+    Py_RETURN_NONE;
+}
+
+static PyObject *epoch(PyObject *module, PyObject *nothing) { return PyLong_FromUnsignedLongLong(table->epoch); }
+
+static PyObject *end_at(PyObject *module, PyObject *arguments) {
+    long long boot, real;
+    if (!PyArg_ParseTuple(arguments, "LL", &boot, &real)) return NULL;
+    table->until_boot = boot;
+    table->until_real = real;
+    Py_RETURN_NONE;
+}
+
+static PyObject *switch_to(PyObject *module, PyObject *arguments) {
+    int lists, tells_all;
+    if (!PyArg_ParseTuple(arguments, "pp", &lists, &tells_all)) return NULL;
+    table->lists = lists;
+    table->tells_all = tells_all;
+    Py_RETURN_NONE;
+}
+
+static PyObject *stamp(PyObject *module, PyObject *arguments) {
+    const char *folder;
+    char path[PATH_MAX + 32] = "";
+    int must_be_settled;
+    if (!PyArg_ParseTuple(arguments, "yp", &folder, &must_be_settled)) return NULL;
+    char *end = stpncpy(path, folder, PATH_MAX);
+    int64_t settled = now(CLOCK_REALTIME) - SETTLED_NS, changed = 0;
+    uint64_t found = stamp_of(path, end, hash_of(NO_PATH, path, end), true, &changed);
+    return PyLong_FromUnsignedLongLong(changed <= settled || !must_be_settled ? found : 0);
+}
+
+/* Takes that descriptor. INT64_MAX if anything cannot be read. */
+static int64_t last_change_in(int fd, int depth) {
+    DIR *folder = fd < 0 || depth > 100 ? NULL : fdopendir(fd);
+    int64_t last = folder ? 0 : INT64_MAX;
+    for (struct dirent *it; last < INT64_MAX && (errno = 0, it = readdir(folder));) {
+        struct stat status;
+        if (!strcmp(it->d_name, ".") || !strcmp(it->d_name, "..")) continue;
+        int64_t own = fstatat(fd, it->d_name, &status, AT_SYMLINK_NOFOLLOW) ? INT64_MAX : nanoseconds(status.st_ctim), below = 0;
+        if (own < INT64_MAX && S_ISDIR(status.st_mode))
+            below = last_change_in(openat(fd, it->d_name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC), depth + 1);
+        last = Py_MAX(last, Py_MAX(own, below));
+    }
+    if (errno) last = INT64_MAX;
+    if (folder) closedir(folder);
+    else if (fd >= 0) close(fd);
+    return last;
+}
+
+static PyObject *last_change(PyObject *module, PyObject *arguments) {
+    const char *folder;
+    int64_t last;
+    if (!PyArg_ParseTuple(arguments, "y", &folder)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    last = last_change_in(open(folder, O_RDONLY | O_DIRECTORY | O_CLOEXEC), 0);
+    Py_END_ALLOW_THREADS
+    return PyLong_FromLongLong(last);
+}
+
+static PyObject *vouch(PyObject *module, PyObject *arguments) {
+    unsigned long long since;
+    const char *stamps;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(arguments, "Ky#", &since, &stamps, &size)) return NULL;
+    for (uint64_t each; size >= 8; stamps += 8, size -= 8) {
+        memcpy(&each, stamps, 8);
+        if (!has(table, mix(each, since))) add(table, mix(each, since));
+    }
     Py_RETURN_NONE;
 }
 
 static PyObject *progress(PyObject *module, PyObject *nothing) {
+    table->heard_at = now(CLOCK_BOOTTIME);
     return Py_BuildValue("KK", (unsigned long long)received, (unsigned long long)receivers);
 }
 
 static PyMethodDef functions[] = {
-    {"serve", serve, METH_VARARGS, NULL}, {"forget", forget, METH_NOARGS, NULL}, {"progress", progress, METH_NOARGS, NULL}, {NULL}};
+    {"serve", serve, METH_VARARGS, NULL},   {"prepare", prepare, METH_VARARGS, NULL},     {"forget", forget, METH_NOARGS, NULL},
+    {"epoch", epoch, METH_NOARGS, NULL},    {"end_at", end_at, METH_VARARGS, NULL},       {"stamp", stamp, METH_VARARGS, NULL},
+    {"vouch", vouch, METH_VARARGS, NULL},   {"switch_to", switch_to, METH_VARARGS, NULL}, {"progress", progress, METH_NOARGS, NULL},
+    {"last_change", last_change, METH_VARARGS, NULL}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loop", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__loop(void) { return PyModule_Create(&definition); }

@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+import _thread
 import errno
 import os
+import struct
 import time
 
 from keelmirror.gate import marks
+from keelmirror.gate.table import built, table
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -15,11 +18,13 @@ if TYPE_CHECKING:
     from keelmirror.gate.line import Message
 
     Key = tuple[str, str]  # an ecosystem and a folder
+    _Files = tuple[Key, set[tuple[str, int, int, int]]]
 
 _TICK = 20_000_000  # ns. Within one, a folder can change again and keep its date
 _BRIEFLY, _LONGEST_PAUSE = 0.5, 5  # seconds
 _OUT_OF_MEANS = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EIO
 _MANY_NAMES = 200
+_ONE_BY_ONE = 0.02  # seconds spent on single packages, after which their whole tree is read
 _MOST_FOLDERS = 200_000
 
 
@@ -70,7 +75,8 @@ class Stop:
 class Answer:
     """The agent's, on one folder. It holds while the paths that it was read from are unchanged."""
 
-    def __init__(self, dates: dict[str, int], told: Message) -> None:
+    def __init__(self, dates: dict[str, int], told: Message, files: _Files | None = None) -> None:
+        self._files = files
         self.stops = [*map(Stop, told.get("stops", ()))]
         self.is_settled = not told.get("unsettled")  # or an installer is still writing there
         self.is_unvetted = bool(told.get("unvetted"))  # a cached download, asked about once in use
@@ -88,7 +94,22 @@ class Answer:
 
     def holds(self) -> bool:
         dates = self._dates.items()
+        if self._files and self._files != _files_of(self._files[0]):
+            return False
         return time.monotonic() < self._until and all(changed_at(at) == it for at, it in dates)
+
+
+_CLEAN = Answer({}, {})
+
+
+class _Area:
+    """A node_modules or a cache, whose packages are being asked about."""
+
+    def __init__(self, is_fit: bool) -> None:
+        self.is_fit = is_fit  # the agent may clear it in one pass
+        self.asking, self.is_new = _thread.allocate_lock(), True
+        self.arrived = list[str]()  # the packages that have just been put there
+        self.spent = 0.0  # on single packages, less ten times what its readings have taken
 
 
 class Folders:
@@ -99,12 +120,19 @@ class Folders:
         self._listed: dict[str, tuple[int, float, list[Key]]] = {}
         self._answers: dict[Key, Answer] = {}
         self._looked_around: dict[Key, float] = {}
+        self._cleared: dict[str, int] = {}  # npm packages, with their stamps
+        self._areas: dict[str, _Area] = {}
 
     def forget_answers(self) -> None:
-        self._answers, self._looked_around = {}, {}
+        self._answers, self._looked_around, self._cleared, self._areas = {}, {}, {}, {}
 
     def forget_listing(self, folder: str) -> None:
         self._listed.pop(folder, None)
+
+    def is_listed_now(self, folder: str) -> bool:
+        """Or `marked` has gone by an earlier listing of a large folder."""
+        known = self._listed.get(folder)
+        return not known or known[0] == changed_at(folder)
 
     def holders(self, folder: str) -> list[Key]:
         """The folders whose packages the files in this one may belong to."""
@@ -139,6 +167,7 @@ class Folders:
         real = os.path.realpath(link) if os.path.islink(link) else link
         if not real.endswith(f"/{marks.MODULES}") and self._linked.get(real) != link:
             self._linked[real] = link
+            table.stop_listing()
             self._forget()
 
     def _by_names(self, folder: str) -> list[Key]:
@@ -169,23 +198,76 @@ class Folders:
         return keys
 
     def known(self, key: Key) -> Answer | None:
+        stamp = self._cleared.get(key[1]) if key[0] == "npm" else 0
+        if stamp and stamp == built.stamp(os.fsencode(key[1]), False):
+            return _CLEAN
         answer = self._answers.get(key)
         return answer if answer and answer.holds() else None
+
+    def note_arrived(self, copies: Iterable[str]) -> None:
+        """Their installer reads them next."""
+        for copy in copies:
+            if cache := marks.cache_of(copy):
+                self._areas.setdefault(cache, _Area(True)).arrived.append(copy)
+
+    def clear_around(self, package: str, ask: Callable[[Message], Message]) -> None:
+        """Before an npm package is asked about by itself. A first question gets what the agent has
+        read earlier, or what is locked.
+        """
+        cache, tree = marks.cache_of(package), marks.tree_of(package)
+        if not (cache or tree):
+            return
+        area = self._areas.setdefault(
+            cache or tree, _Area(bool(cache) or "/run/caches/" not in tree)
+        )
+        with area.asking:
+            own, area.arrived = area.arrived, []
+            may_read = area.spent > _ONE_BY_ONE
+            is_due = own or ((area.is_new or may_read) and not self.known(("npm", package)))
+            if not (area.is_fit and is_due):
+                return
+            question: Message = {"tree": tree}
+            if cache:
+                question = {"cache": cache, "own": own, "locked": area.is_new}
+            epoch, kept = built.epoch(), self._cleared  # both of which a stop may replace
+            began = time.monotonic()
+            cleared = ask(question | {"package": package, "may read": may_read})["cleared"]
+            area.is_fit, area.is_new = bool(cleared), False
+            area.spent = -10 * (time.monotonic() - began) if may_read else area.spent
+            if cleared:
+                kept.update(stamps := cleared["stamps"])
+                table.vouch(epoch, struct.pack(f"{len(stamps)}Q", *stamps.values()))
+
+    def _area_of(self, key: Key) -> _Area | None:
+        path = marks.cache_of(key[1]) or marks.tree_of(key[1])
+        area = self._areas.get(path) if key[0] == "npm" else None
+        return area if area and area.is_fit else None
 
     def answers(self, keys: list[Key], ask: Callable[[list[Key]], list[Message]]) -> list[Answer]:
         """What is not known is asked in one batch, with the packages around it."""
         found = {key: it for key in keys if (it := self.known(key))}
         if missing := [key for key in keys if key not in found]:
-            found |= self.read([*missing, *self._around(missing)], ask)
+            began, areas = time.monotonic(), {it: self._area_of(it) for it in missing}
+            found |= self.read(
+                [*missing, *self._around([it for it in missing if not areas[it]])], ask
+            )
+            for area in {it for it in areas.values() if it}:
+                area.spent += time.monotonic() - began
         return [found[key] for key in keys]
 
     def read(
         self, keys: Iterable[Key], ask: Callable[[list[Key]], list[Message]]
     ) -> dict[Key, Answer]:
         kept, now = self._answers, time.time_ns()  # which a stop may replace meanwhile
-        dates = {key: {at: changed_at(at) for at in _sources(key)} for key in keys}
+        files = {key: _files_of(key) for key in keys}
+        dates = {
+            key: {} if listed else {at: changed_at(at) for at in _sources(key)}
+            for key, listed in files.items()
+        }
         told = ask([*dates]) if dates else []
-        answers = {key: Answer(dates[key], it) for key, it in zip(dates, told, strict=True)}
+        answers = {
+            key: Answer(dates[key], it, files[key]) for key, it in zip(dates, told, strict=True)
+        }
         for key, answer in answers.items():
             if not any(now - _TICK < it <= now for it in dates[key].values()):
                 kept[key] = answer
@@ -204,6 +286,25 @@ class Folders:
                 # While an installer fills it, most of the time is left for that.
                 self._looked_around[area] = began + 10 * (time.monotonic() - began)
         return found
+
+
+def _files_of(key: Key) -> _Files | None:
+    """Where an installer writes locks and checksums beside each download, the folder's own date
+    would make each of them a question. There an answer holds while the other files are the same.
+    """
+    ecosystem, folder = key
+    if ecosystem == "maven":
+        aside = marks.BESIDE_MAVENS_FILES
+    elif ecosystem == "golang" and folder.endswith("/@v"):
+        aside = marks.BESIDE_GOS_FILES
+    else:
+        return None
+    try:
+        names = (it for it in os.listdir(folder) if not f"/{it}".endswith(aside))
+        found = ((name, os.lstat(f"{folder}/{name}")) for name in names)
+        return key, {(name, it.st_ino, it.st_size, it.st_ctime_ns) for name, it in found}
+    except OSError:
+        return None
 
 
 def _sources(key: Key) -> list[str]:

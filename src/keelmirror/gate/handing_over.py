@@ -1,7 +1,8 @@
 """Which programs the gate hands over as they start, and to what.
 
 An installer goes to a launcher, as it would through its shim, and so gets keel's settings and exit
-codes. A setuid program goes outside the gate. Neither is a judgement: the gate judges what stays.
+codes. A setuid program goes outside the gate, and a downloader with a pipe goes to a relay.
+None of it is a judgement: the gate judges what stays.
 """
 
 from __future__ import annotations
@@ -11,11 +12,15 @@ import stat
 import sys
 
 from keelmirror.gate import outside, starting
-from keelmirror.gate.programs import call_of_installer
+from keelmirror.gate.libraries import built_library
+from keelmirror.gate.programs import RELAY, call_of_installer, command_line, is_relay
 from keelmirror.gate.replacing import replace
 
 SETTINGS = "KEEL_HANDING_OVER"  # the launcher's path, and three lists of names, between bars
 _SHIMS = "/keel-shims/"
+_DOWNLOADERS = {"curl", "wget"}
+_PROXY, _TRUST = "KEEL_PROXY", "/run/trust/"
+_LOADERS_ADDRESS = 7  # AT_BASE
 _MOST_NOTED = 10_000
 
 
@@ -26,6 +31,11 @@ class HandOver:
         self._installers, self._interpreters, carried = ({*it.split(",")} for it in lists)
         self._carried = [os.fsencode(f"{it}={env[it]}") for it in carried if it in env]
         self._needed = sys.executable, self._launcher, env["KEEL_HOME"]
+        agent = env.get(_PROXY, "").rpartition("/")[2] or _TRUST
+        network = (f"{name}={it}" for name, it in env.items() if agent in it or _TRUST in it)
+        self._network = [*map(os.fsencode, network)]
+        self._ca = env.get("SSL_CERT_FILE", "")
+        self._has_library = bool(built_library("_restart"))
         self._gone_outside = set[tuple[int, bytes]]()
 
     def to_outside(self, program: str, pid: int) -> bool:
@@ -44,19 +54,53 @@ class HandOver:
         """What has lost keel's variables gets those back by which the launcher finds the agent."""
         if not (self._is_installer(program, pid) and self._can_run_keel(pid)):
             return False
-        names = {it.partition(b"=")[0] for it in _read(pid, "environ").split(b"\0")}
+        names = {*map(os.fsencode, _variables(pid))}
         lost = [it for it in self._carried if it.partition(b"=")[0] not in names]
         first = sys.executable, "-IS", self._launcher, "--handed", program
         return replace(pid, [*map(os.fsencode, first)], [] if b"KEEL_HOME" in names else lost)
 
-    def _can_run_keel(self, pid: int) -> bool:
-        """Not as another user, or in a container."""
-        try:
-            is_own = os.stat(f"/proc/{pid}").st_uid == os.geteuid()
-            pairs = ((os.stat(it), os.stat(f"/proc/{pid}/root{it}")) for it in self._needed)
-            return is_own and all(os.path.samestat(*it) for it in pairs)
-        except OSError:
+    def with_network(self, program: str, pid: int) -> bool:
+        """Where no launcher could reach the agent, an installer that has lost keel's variables
+        starts again with just the proxy and the CA. Java would not heed them.
+        """
+        if _PROXY in _variables(pid) or program.endswith("/java") or not _sees(pid, self._ca):
             return False
+        own = program.removeprefix(f"/proc/{pid}/root")
+        return replace(pid, [], self._network, os.fsencode(own))
+
+    def with_hook(self, program: str, pid: int) -> bool:
+        """A Python in which the gate's library cannot run the hook starts again with the hook on
+        PYTHONPATH. That puts the variable back, so no script or child sees it.
+        """
+        if (name := _plain_name(program)) not in ("python", "pypy"):
+            return False
+        if name == "python" and self._has_library and not _is_static(pid):
+            return False
+        env, words = _variables(pid), command_line(pid).split(b"\0")[1:6]
+        if starting.BEFORE_HOOK in env or any(map(_skips_pythonpath, words)):
+            return False
+        if not _sees(pid, hook := env.get("KEEL_PYTHON_HOOK", "")):
+            return False
+        path = ":".join(filter(None, [os.path.dirname(hook), own := env.get("PYTHONPATH")]))
+        before = os.fsdecode(_read(pid, "comm")) + ("" if own is None else f"={own}")
+        changes = f"PYTHONPATH={path}", f"{starting.BEFORE_HOOK}={before}"
+        return replace(pid, [], [*map(os.fsencode, changes)], os.fsencode(program))
+
+    def to_relay(self, program: str, pid: int) -> bool:
+        """A downloader whose output another program reads, unless a relay has started it."""
+        names = program, os.fsdecode(command_line(pid).partition(b"\0")[0])  # as BusyBox has one
+        if _DOWNLOADERS.isdisjoint(map(_plain_name, names)):
+            return False
+        if stat.S_IFMT(os.stat(f"/proc/{pid}/fd/1").st_mode) not in (stat.S_IFIFO, stat.S_IFSOCK):
+            return False
+        parent = int(_read(pid, "stat").rpartition(b")")[2].split()[1])
+        if is_relay(parent) or not self._can_run_keel(pid):
+            return False
+        first = sys.executable, "-IS", RELAY, self._needed[-1], program
+        return replace(pid, [*map(os.fsencode, first)], [])
+
+    def _can_run_keel(self, pid: int) -> bool:
+        return _sees(pid, *self._needed)
 
     def _is_installer(self, program: str, pid: int) -> bool:
         words = os.fsdecode(call := _read(pid, "cmdline")).split("\0")[:-1]
@@ -90,6 +134,30 @@ class HandOver:
                 module = word.partition("m")[2] or "".join(words[at + 1 : at + 2])
                 return _plain_name(module) in self._installers
         return False
+
+
+def _sees(pid: int, *paths: str) -> bool:
+    """Not as another user, or in a container."""
+    try:
+        is_own = os.stat(f"/proc/{pid}").st_uid == os.geteuid()
+        pairs = ((os.stat(it), os.stat(f"/proc/{pid}/root{it}")) for it in paths)
+        return is_own and all(os.path.samestat(*it) for it in pairs)
+    except OSError:
+        return False
+
+
+def _variables(pid: int) -> dict[str, str]:
+    pairs = (os.fsdecode(it).partition("=") for it in _read(pid, "environ").split(b"\0"))
+    return {name: value for name, _, value in pairs}
+
+
+def _is_static(pid: int) -> bool:
+    told = memoryview(_read(pid, "auxv")).cast("L")
+    return (_LOADERS_ADDRESS, 0) in zip(told[::2], told[1::2], strict=False)
+
+
+def _skips_pythonpath(word: bytes) -> bool:
+    return word[:1] == b"-" and word[1:].lstrip(b"bBdiOqPRsuvx")[:1] in (b"I", b"E", b"S")
 
 
 def _plain_name(path: str) -> str:

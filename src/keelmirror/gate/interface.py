@@ -21,9 +21,22 @@ else:  # every command waits for this file, and typing is slow to import
 class Judge(Protocol):
     # A regular file with one of these bytes at that offset, within its first 512, is an archive.
     magics: Sequence[tuple[int, bytes]]
+    # Patterns as in `marks`. `level_is_clean` need be asked only about a folder that is `named`
+    # so, or has a name in it that is `held`. `made` hears at least of what fits `made_at`.
+    named: Sequence[str]
+    held: Sequence[str]
+    made_at: Sequence[str]
+
+    def level_is_clean(self, folder: str) -> bool | None:
+        """Whether this folder by itself stands in the way of no file in it or below it.
+
+        The table keeps a yes until `forget`, or until the folder has changed. None is a yes that
+        it must not keep.
+        """
 
     def folder_is_clean(self, folder: str) -> bool:
-        """Whether every file directly in it may be read and run, archives aside.
+        """Whether every file directly in it may be read and run, archives aside. It is asked
+        only if a folder on its path is not clean by itself.
 
         The loop remembers a yes until `forget`, or until the folder or one above it has changed.
         It looks for such a change after each exec, mkdir and rename below the gate.
@@ -44,11 +57,20 @@ class Judge(Protocol):
     def may_start(self, program: str, pid: int) -> bool:
         """For each program, before its own code runs. A denial at that point kills it."""
 
-    def made(self, path: str, pid: int) -> None:
-        """A folder is about to be made there, or something moved there. That may yet fail."""
+    def refusal_of_stream(self, digest: bytes, pid: int) -> int:
+        """For all that a downloader has written to a pipe: the exit code of a stop, or 0."""
+
+    def made(self, path: str, pid: int) -> bool:
+        """A folder is about to be made there, or something moved there. That may yet fail.
+
+        True if it need not hear of the packages that are laid in the same node_modules.
+        """
 
     def moving(self, path: str, pid: int) -> None:
         """That is about to be renamed, which may yet fail."""
+
+    def forget_verdicts(self) -> None:
+        """Their deadline has passed."""
 
     def begin(self, argv: list[str], cwd: str, env: dict[str, str], pid: int) -> object:
         """A command starts: first the outermost, then each nested `keel run` or shim below it.

@@ -17,9 +17,12 @@ import time
 from keelmirror.gate import bytecode, marks, outputs
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
+from keelmirror.gate.magics import ARCHIVES, SCRIPT
+from keelmirror.gate.own_copies import OwnCopies
 from keelmirror.gate.programs import call_of_installer, command_line, is_uv
 from keelmirror.gate.renames import Movers, Renames
 from keelmirror.gate.sandboxes import SandboxedInstall
+from keelmirror.gate.table import clocks, table
 from keelmirror.home import ALLOW_UNKNOWN, home_of
 
 TYPE_CHECKING = False
@@ -30,10 +33,10 @@ if TYPE_CHECKING:
     from keelmirror.gate.line import Message
 
 _SHOWN = 20
-_SCRIPT = b"#!"  # a zip may follow, as in a zipapp or in a jar with a launch script
 _ZIP_END, _ZIP_TAIL = b"PK\5\6", 22 + 0xFFFF  # its last record, and the bytes that have that
+_REPACKED, _FIRST_NAME = b"node_modules/", 30  # and where a zip has that
 _KILLED = -9  # as a program is that may not start
-_MOST_PROGRAMS = 100_000
+_MOST_PROGRAMS, _FEW_ZIPS = 100_000, 3
 _ANYONE, _BYSTANDERS, _PROGRAM = "anyone", "bystanders", "as a program"
 
 
@@ -48,6 +51,7 @@ class Command:
         self.pid, self.since = pid, time.clock_gettime_ns(outputs.FILE_CLOCK)
         self.denied: dict[tuple[str, ...], Stop] = {}
         self.made: dict[str, int] = {}  # the folders that stand for packages, by `renames.count`
+        self.judged: dict[str, int] = {}  # when a command below it has ended with those clear
         # For each command line, the folders whose descriptions and notes it has read.
         self.consulted: dict[bytes, set[str]] = {}
         # Once a daemon of an earlier command may be working for it: the agent's count of refusals.
@@ -55,6 +59,8 @@ class Command:
         self.has_own_store = False  # it has read a store of pnpm's that is not keel's
         self.kept: list[str] = []  # the copies of what was taken out
         self.downloaded: list[Stop] = []  # the stopped files that it has saved
+        self.linked_cache, self.sealing = "", _thread.allocate_lock()  # until a script starts
+        self.ran_in = ""  # the folder of the last program that it has written and run
         self.allows_unknown = False  # files of unknown origin
         self.may_leave_unknown = False  # since it allows them, or a command below it has
 
@@ -62,12 +68,10 @@ class Command:
 class GateJudge:
     """Implements `interface.Judge`."""
 
-    magics: Sequence[tuple[int, bytes]] = (
-        *((0, it) for it in (b"PK\3\4", b"\x1f\x8b", b"BZh", b"\xfd7zXZ", b"\x28\xb5\x2f\xfd")),
-        *((0, it) for it in (b"!<arch>\ndebian", b"\xed\xab\xee\xdb", b"7z\xbc\xaf")),
-        (257, b"ustar"),
-        (0, _SCRIPT),
-    )
+    magics: Sequence[tuple[int, bytes]] = ARCHIVES
+    named: Sequence[str] = marks.NAMED
+    held: Sequence[str] = marks.HELD
+    made_at: Sequence[str] = marks.MADE_AT
 
     def __init__(self, home: str, env: dict[str, str], forget: Callable[[], None]) -> None:
         self._agent, self._forget = AgentLine(home, env), forget
@@ -76,18 +80,36 @@ class GateJudge:
         self._started: dict[int, tuple[int, bool]] = {}  # when, and whether it is an install
         self._archives: set[tuple[object, object]] = set()  # which may be opened, and by whom
         self._bystanders: set[tuple[int, bytes]] = set()  # programs that are no installers
+        self._zips: dict[str, tuple[_thread.LockType, list[str], set[object]]] = {}  # by folder
         self._commands: list[Command] = []  # the outermost first
         self._above: dict[int, list[Command]] = {}
-        self._outputs = outputs.Outputs()
+        self._outputs, self._own_copies = outputs.Outputs(), OwnCopies()
+        self._telling_copies = _thread.allocate_lock()
         self._first = Command(0)  # for a daemon that has outlived them all
         self._watching, self._watched = _thread.allocate_lock(), set[bytes | None]()
 
-    def folder_is_clean(self, folder: str) -> bool:
-        if marks.is_in_metadata(folder) or folder.endswith(f"/{marks.MODULES}"):
+    def level_is_clean(self, folder: str) -> bool | None:
+        if marks.is_in_metadata(folder):
             return False
+        self._note_store(folder)
+        for answer in map(self._folders.known, self._folders.marked(folder)):
+            if not (answer and answer.is_settled) or answer.is_unvetted or answer.stops:
+                return False
+        if bytecode.may_have_distant_sources(folder):
+            return False
+        return self._folders.is_listed_now(folder) or None
+
+    def _note_store(self, folder: str) -> None:
         if marks.is_in_foreign_store(folder):
             for command in self._commands:
                 command.has_own_store = True
+
+    def folder_is_clean(self, folder: str) -> bool:
+        if marks.is_in_metadata(folder):  # all of it may be read, and in a cache it is no install's
+            return marks.is_unpacked_in_cache(folder.partition(".dist-info")[0].rpartition("/")[0])
+        if folder.endswith(f"/{marks.MODULES}"):
+            return False
+        self._note_store(folder)
         for answer in map(self._folders.known, self._folders.holders(folder)):
             if not (answer and answer.is_settled) or answer.is_unvetted:
                 return False
@@ -97,8 +119,14 @@ class GateJudge:
 
     def may_open(self, path: str, pid: int) -> bool:
         folder, _, name = path.rpartition("/")
+        maker = self._own_copies.maker_of(path)
+        if maker and maker == self._install_of(pid) and self._command(pid).proxy:
+            return True  # what the proxy has just judged
         is_note = name.startswith(".") and folder.endswith(f"/{marks.MODULES}")
         if is_note or marks.is_description(path):
+            if marks.cache_of(folder):  # whose other descriptions are then read without a pause
+                self._tell_of_own_copies(self._command(pid))
+                self._clear_around(folder, pid)
             for command in self._commands_above(pid):
                 command.consulted.setdefault(command_line(pid), set()).add(folder)
             stop = self._stop_of(path, folder, pid) if marks.precedes_uvs_links(path) else None
@@ -109,8 +137,14 @@ class GateJudge:
         return _is_uv_copying(stop, pid) or not self._deny(stop, pid)
 
     def moving(self, path: str, pid: int) -> None:
-        if (target := self._movers.moving(path, pid)) and os.path.isdir(path):
+        target = self._movers.moving(path, pid)
+        if marks.is_unpacked_in_cache(target) and (mover := self._install_of(pid)):
+            self._own_copies.moving(path, target, mover)
+        if target and os.path.isdir(path):
             for command in self._commands_above(pid):
+                if _has_made_tree(command, path):  # so it has not heard of all that is in there
+                    for folder in filter(marks.is_in_modules, (it[0] for it in os.walk(path))):
+                        command.made.setdefault(folder, command.renames.count)
                 command.renames.note(path, target)
 
     def may_run_in(self, folder: str, pid: int) -> bool:
@@ -121,6 +155,9 @@ class GateJudge:
         if len(self._started) > _MOST_PROGRAMS:
             running = {*os.listdir("/proc")}
             self._started = {at: it for at, it in [*self._started.items()] if str(at) in running}
+        self._own_copies.settle(is_last_look=True)
+        for each in [it for it in self._commands if it.linked_cache]:
+            self._seal_before(pid, each)
         self._started[pid] = (now := time.time_ns()), False
         self._folders.note_links_in(line := command_line(pid), pid)
         words = os.fsdecode(line).split("\0")
@@ -136,8 +173,10 @@ class GateJudge:
         facts = {"by": pid, "launched": self._has_launcher(pid)}
         answer = self._ask({"starting": call} | facts, command)
         self._started[pid] = now, answer["installs"]
+        if answer["needs launcher"] and self._mend_start(program, pid):
+            return True
         if answer["caught up"]:
-            self._forget_verdicts()
+            self.forget_verdicts()
         for each in self._commands_above(pid):
             if install := answer["install"]:
                 more = {"renames": each.renames.count, "is_own": each is command}
@@ -150,6 +189,22 @@ class GateJudge:
         stops = answer["stops"]
         return not (stops and self._deny(Stop(stops[0]), pid))
 
+    def _seal_before(self, pid: int, command: Command) -> None:
+        """Through Bun's links, a script could change what has yet to be sealed."""
+        if command in self._commands_above(pid) and command.pid not in [*_lineage(pid)][:2]:
+            with command.sealing:
+                if folder := command.linked_cache:
+                    try:
+                        self._ask({"before scripts": True}, command)
+                    finally:
+                        if os.path.lexists(mark := f"{folder}/{marks.NO_SCRIPTS}"):
+                            os.unlink(mark)
+                        command.linked_cache = ""
+
+    def _mend_start(self, program: str, pid: int) -> bool:
+        """Whether an installer will start again, with the settings that it lacks."""
+        return False
+
     def _may_run_written(self, program: str, words: list[str], pid: int) -> bool:
         """A program that the command has written may be a download, and counts by its digest."""
         allowed, above = self._archives, self._commands_above(pid)
@@ -158,11 +213,23 @@ class GateJudge:
         texts = outputs.inline_code(program, words, pid) if self._outputs.has_downloaded else []
         if not ((new := [it for it in paths if keys[it] not in allowed]) or texts):
             return True
-        answer = self._ask({"written": new, "scripts": texts}, self._command(pid))
+        folder, command = "".join(new[:1]).rpartition("/")[0], self._command(pid)
+        is_next, command.ran_in = bool(new) and folder == command.ran_in, folder
+        answer = self._ask({"written": new, "scripts": texts, "with others": is_next}, command)
         if answer["stops"]:
             return not self._deny(Stop(answer["stops"][0]), pid)
         allowed.update(() if answer["unchecked"] or not above else keys.values())
         return True
+
+    def refusal_of_stream(self, digest: bytes, pid: int) -> int:
+        stops = [
+            *map(Stop, self._ask({"written": [], "piped": digest}, self._command(pid))["stops"])
+        ]
+        for stop in stops:
+            self._deny(stop, pid)
+            for each in self._commands_above(pid):
+                each.downloaded.append(stop)
+        return max((it.code for it in stops), default=0)
 
     def _wrote(self, kind: str, files: list[str], above: list[Command], pid: int) -> None:
         """A build's packages are noted as built here. A stopped download is taken out, and `pid`
@@ -201,6 +268,10 @@ class GateJudge:
         sources = bytecode.sources(path) if path.endswith(bytecode.SUFFIX) else []
         folders = {folder, *(it.rpartition("/")[0] for it in sources)}
         holders = {key: None for it in folders for key in self._folders.holders(it)}
+        for key in (it for it in holders if not self._folders.known(it)):
+            self._tell_of_own_copies(self._command(pid))
+            if key[0] == "npm":
+                self._clear_around(key[1], pid)
         answers = self._folders.answers(
             [*holders], lambda keys: self._ask_about(keys, self._command(pid))
         )
@@ -209,6 +280,23 @@ class GateJudge:
                 self._vet(key, answer, pid)
         stops = (stop for it in answers for stop in it.stops)
         return next((it for it in stops if any(map(it.covers, (path, *sources)))), None)
+
+    def _tell_of_own_copies(self, command: Command) -> None:
+        """Before the agent would compare them."""
+        with self._telling_copies:
+            if arrived := self._own_copies.take():
+                self._ask({"unpacked": arrived}, command)
+                self._folders.note_arrived(it[0] for it in arrived)
+
+    def _install_of(self, pid: int) -> int:
+        """A thread's process, if that is an install."""
+        process = next(iter(_lineage(pid)), pid)
+        return process if self._started.get(process, (0, False))[1] else 0
+
+    def _clear_around(self, package: str, pid: int) -> None:
+        """What comes from a store of the user's own must be vetted, one package at a time."""
+        if not (command := self._command(pid)).has_own_store:
+            self._folders.clear_around(package, lambda it: self._ask(it, command))
 
     def _vet(self, key: Key, answer: Answer, pid: int) -> None:
         told = self._ask({"using": key, "by": next(iter(_lineage(pid)), pid)}, self._command(pid))
@@ -220,18 +308,25 @@ class GateJudge:
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
         self._outputs.settle(pid, with_running_builds=path.endswith(outputs.PACKAGES))
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
-        is_script = os.pread(fd, len(_SCRIPT), 0) == _SCRIPT
+        is_script = os.pread(fd, len(SCRIPT), 0) == SCRIPT
         if is_script and _ZIP_END not in os.pread(
             fd, _ZIP_TAIL, max(0, status.st_size - _ZIP_TAIL)
         ):
             return True
         written = min(status.st_mtime_ns, status.st_ctime_ns)
+        reader = next(iter(_lineage(pid)), pid)
+        began, is_install = self._started.get(reader, (0, False))
+        # Yarn packs what the proxy has just judged, and reads that several times. Others ask.
+        is_its_own = is_install and command.proxy and written > began
+        if is_its_own and os.pread(fd, len(_REPACKED), _FIRST_NAME) == _REPACKED:
+            return True
         is_new = command.since <= written and self._is_own_work(written, pid)
-        key = path, status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns, is_new
-        if (key, _ANYONE) in allowed:
+        file = path, status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
+        key = file, is_new
+        if (key, _ANYONE) in allowed or self._is_cleared_zip(file, command):
             return True
         # What `cat` may read in a cache, its installer may not be allowed to take from there.
-        program = (reader := next(iter(_lineage(pid)), pid)), command_line(pid)
+        program = reader, command_line(pid)
         if (key, _BYSTANDERS if program in self._bystanders else program) in allowed:
             return True
         question = {"archive": path, "open": f"/proc/{os.getpid()}/fd/{fd}", "by": reader}
@@ -250,35 +345,63 @@ class GateJudge:
                 allowed.add((key, program if answer.get("only for") else _ANYONE))
         return True
 
-    def made(self, path: str, pid: int) -> None:
+    def _is_cleared_zip(self, file: tuple[str, int, int, int, int], command: Command) -> bool:
+        """Yarn and Plug'n'Play read hundreds from one folder, so the third has them all judged."""
+        folder, _, name = file[0].rpartition("/")
+        if not (name.endswith(".zip") and "-npm-" in name):
+            return False
+        self._tell_of_own_copies(command)
+        asking, seen, cleared = self._zips.setdefault(folder, (_thread.allocate_lock(), [], set()))
+        with asking:
+            if self._commands and len(seen) < _FEW_ZIPS and name not in seen:
+                seen.append(name)
+                if len(seen) == _FEW_ZIPS:
+                    cleared.update(self._ask({"zips": folder}, command)["cleared"])
+        return file in cleared
+
+    def made(self, path: str, pid: int) -> bool:
         self._movers.made(path, pid)
         self._outputs.made(path)
+        is_for_copy = marks.cache_of(f"{path}/package") and not os.path.lexists(path)
+        if is_for_copy and path.endswith(marks.MODULES) and (maker := self._install_of(pid)):
+            self._own_copies.making(path, maker)
         if holder := marks.holder_of(path):
             self._folders.forget_listing(holder)
         if holder or (path.endswith(f"/{marks.MODULES}") and not os.path.lexists(path)):
             for command in self._commands_above(pid):
                 command.made.setdefault(path, command.renames.count)
+        commands = self._commands_above(pid) if marks.MODULES in path else ()
+        return bool(commands) and all(_has_made_tree(it, f"{path}/") for it in commands)
 
     def begin(self, argv: list[str], cwd: str, env: dict[str, str], pid: int) -> Command:
         """Its launcher has just had the agent catch up, of which no word may have come yet."""
         command = Command(pid, env.get("KEEL_PROXY", ""))
+        if (cache := env.get("BUN_INSTALL_CACHE_DIR", "")).endswith("/bun-linked"):
+            command.linked_cache = cache
         above = self._commands_above(pid)
         if env.get(ALLOW_UNKNOWN) == "1" or any(it.allows_unknown for it in above):
             command.allows_unknown = True
             for each in (*above, command):
                 each.may_leave_unknown = True
         self._commands, self._above = [*self._commands, command], {}
-        self._forget_verdicts()
+        self.forget_verdicts()
         return command
 
     def conclude(self, command: object, code: int) -> tuple[int | None, list[str]]:
         assert isinstance(command, Command)
         self._outputs.settle(command.pid, with_running_builds=True)
         self._commands, self._above = [it for it in self._commands if it is not command], {}
-        stops = [*self._left_by(command), *command.downloaded]
+        self._forget()  # that it needed no word of the packages in its own trees
+        self._tell_of_own_copies(command)
+        laid, met, began = _laid_by(command), self._met_by(command), time.time_ns()
+        clear = self._clear_trees(command, laid, met)
+        stops = [*self._left_by(command, others := laid - clear, met - clear), *command.downloaded]
+        for each in self._commands if laid and not stops else ():
+            each.judged |= dict.fromkeys((*others, *clear), began)
         denied = [*command.denied.values()]
         code = 1 if denied and code == _KILLED else code
-        by_installs = self._left_by_installs(command, [*stops, *denied * (code > 0)], code > 0)
+        told = [*stops, *denied * (code > 0)]
+        by_installs = self._left_by_installs(command, told, clear, has_failed=code > 0)
         stops += (it for it in by_installs if it.code)
         # Where a repair has got by without a package and removed it, there is nothing to say.
         told = [*stops, *by_installs, *(it for it in denied if code or it.is_still_there())]
@@ -291,20 +414,37 @@ class GateJudge:
         lines += [f"and {len(said) - _SHOWN} more"] * (len(said) > _SHOWN)
         lines += (f"keel: a copy of what was taken out is in {it}" for it in command.kept)
         if not self._commands:
-            self._archives, self._bystanders = set(), set()
+            self._archives, self._bystanders, self._zips = set(), set(), {}
             self._agent.end_stand_in()
         # A signal says more, and is a failure too.
         return min(it.code for it in stops) if stops and code >= 0 else None, lines
 
-    def _left_by_installs(self, command: Command, told: list[Stop], has_failed: bool) -> list[Stop]:
-        """What else is stopped in its installs' projects, wherever those are by now."""
-        if not command.installs:
+    def _met_by(self, command: Command) -> set[str]:
+        """No opened file tells an install that finds nothing to do from `pip list`."""
+        calls = [*command.consulted]
+        calls = self._agent.ask({"installing": calls})["installing"] if calls else []
+        met = {it for call in calls for it in [*command.consulted[call]]}
+        return {it for it in met if not marks.is_in_store(it)}
+
+    def _clear_trees(self, command: Command, laid: set[str], met: set[str]) -> set[str]:
+        """The npm packages, and the folders of them, in which neither judge could find a stop."""
+        places = *laid, *met, *(at for it in _installs_of(command) for at in it["folders"])
+        trees = {marks.tree_of(f"{it}/") for it in places} - {""}
+        if not trees or command.has_own_store:
+            return set()
+        cleared = self._ask({"trees": [*trees], "has laid": bool(laid)}, command)["cleared"]
+        return {*cleared["whole"], *cleared["stamps"]} if cleared and cleared["whole"] else set()
+
+    def _left_by_installs(
+        self, command: Command, told: list[Stop], clear: set[str], *, has_failed: bool
+    ) -> list[Stop]:
+        """What else is stopped in its installs' projects."""
+        if not (installs := _installs_of(command)):
             return []
-        follow = command.renames.follow
-        installs = [
-            it | {"folders": [*follow(dict.fromkeys(it["folders"], int(it["renames"])))]}
-            for it in [*command.installs.values()]
-        ]
+        for install in installs:
+            others = [it for it in install["folders"] if it not in clear]
+            if not any(map(os.path.lexists, others)):
+                install["folders"] = others
         said = [it.lines[0].partition(": ")[0] for it in told]
         answers = [it.answer() for it in [*command.sandboxed.values()]]
         question = {"installs": installs, "told": said, "failed": has_failed}
@@ -313,20 +453,14 @@ class GateJudge:
         stops = (Stop(it) for each in answers for it in each["stops"])
         return [it for it in stops if it.lines[0].partition(": ")[0] not in said]
 
-    def _left_by(self, command: Command) -> list[Stop]:
+    def _left_by(self, command: Command, laid: set[str], met: set[str]) -> list[Stop]:
         """The stopped packages that are still there. Those that it has installed are taken out."""
-        made = *command.made, *filter(_may_be_installed, command.renames.follow(command.made))
-        laid, seen = {it for it in made if changed_at(it) >= command.since}, set[str]()
+        seen = set[str]()
         for modules in [it for it in laid if it.endswith(f"/{marks.MODULES}")]:
             laid.update(marks.installed(modules))  # it may have been moved there whole
         for package in [*filter(marks.is_in_modules, laid)]:  # and so has what it bundles
             inside = marks.installed(f"{package}/{marks.MODULES}")
             laid.update(it for it in inside if changed_at(it) >= command.since)
-        # No opened file tells an install that finds nothing to do from `pip list`.
-        calls = [*command.consulted]
-        calls = self._agent.ask({"installing": calls})["installing"] if calls else []
-        met = {it for call in calls for it in [*command.consulted[call]]}
-        met = {it for it in met if not marks.is_in_store(it)}
         for modules in [it for it in met if it.endswith(f"/{marks.MODULES}")]:
             met.update(marks.reachable(modules, seen))  # an installer may read only its notes
         for site in {marks.holder_of(it) for it in laid if it.endswith(".dist-info")}:
@@ -335,6 +469,7 @@ class GateJudge:
         keys = [key for it in holders for key in self._folders.marked(it) if os.path.isdir(it)]
         keys = [it for it in keys if it[0] in marks.INSTALLED]
         left = {"laid": [*laid], "met": [*met], "allows unknown": command.may_leave_unknown}
+        left["judged"] = [it for it in laid if 0 < changed_at(it) < command.judged.get(it, 0)]
         answers = self._folders.read(keys, lambda keys: self._ask_about(keys, command, left))
         self._folders.forget_answers()  # which were only about these packages
         stops = [stop for it in answers.values() for stop in it.stops]
@@ -352,7 +487,10 @@ class GateJudge:
         facts: Message = {"since": command.since, "pid": command.pid, "proxy": command.proxy}
         facts |= {"own store": command.has_own_store, "gate": os.getpid(), "mounts": self._mounts}
         facts["allows unknown"] = command.allows_unknown
+        asked_at = clocks()
         answer = self._agent.ask(question | facts)
+        if answer.get("lasts"):
+            table.end_within(answer["lasts"], asked_at)
         if "error" in answer:
             raise OSError(answer["error"])
         record = answer["record"]
@@ -369,11 +507,11 @@ class GateJudge:
         except OSError:
             time.sleep(0.1)
         self._watched.discard(record)
-        self._forget_verdicts()
+        self.forget_verdicts()
 
-    def _forget_verdicts(self) -> None:
+    def forget_verdicts(self) -> None:
         self._folders.forget_answers()
-        self._archives, self._bystanders = set(), set()
+        self._archives, self._bystanders, self._zips = set(), set(), {}
         self._forget()
 
     def _deny(self, stop: Stop, pid: int) -> bool:
@@ -399,9 +537,29 @@ class GateJudge:
         return above[pid]
 
 
+def _laid_by(command: Command) -> set[str]:
+    made = *command.made, *filter(_may_be_installed, command.renames.follow(command.made))
+    return {it for it in made if changed_at(it) >= command.since}
+
+
+def _installs_of(command: Command) -> list[Message]:
+    """With their projects, wherever those are by now."""
+    follow = command.renames.follow
+    return [
+        it | {"folders": [*follow(dict.fromkeys(it["folders"], int(it["renames"])))]}
+        for it in [*command.installs.values()]
+    ]
+
+
+def _has_made_tree(command: Command, path: str) -> bool:
+    """Whether that lies in a node_modules which was not there before."""
+    return marks.tree_of(path) in command.made
+
+
 def _used_by(command: Command) -> Message:
     """The packages that it has installed, and those that it has looked at, if they are there."""
-    made = filter(_may_be_installed, command.renames.follow(command.made))
+    made = [*filter(_may_be_installed, command.renames.follow(command.made))]
+    made += [at for it in made if it.endswith(f"/{marks.MODULES}") for at in marks.installed(it)]
     met, seen = {it for each in [*command.consulted.values()] for it in [*each]}, set[str]()
     for modules in [it for it in met if it.endswith(f"/{marks.MODULES}")]:
         met.update(marks.reachable(modules, seen))

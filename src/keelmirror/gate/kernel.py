@@ -8,9 +8,12 @@ import os
 import struct
 
 # Kinds of call. `openat2` has its flags in a structure, and the last is the other path of a rename.
-READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM, ACCESS = range(8)
+READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM, ACCESS, CONFINE = range(9)
 # An open with one of these reads nothing that was in a file before.
 NOT_READING = os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_DIRECTORY | os.O_PATH
+# With this a program's library marks a call that it judges by the gate's table: in an open's flags,
+# or above the 32 bits of a folder's descriptor. The kernel heeds neither.
+JUDGED = 1 << 30
 
 # Each call's kind, and its arguments for the folder (-1 for the working one) and the path. A paused
 # call can fail with EINTR, so these are as few as will do. See journal/the-gates-loop.md.
@@ -50,6 +53,13 @@ ABIS: dict[str, list[tuple[int, tuple[int | None, ...]]]] = {
     ],
 }
 _SECCOMP = {"x86_64": 317, "aarch64": 277}
+# A process loses the table by these, since its own filter might forbid the library's calls, and
+# since its paths may mean other files: seccomp and prctl with that first argument, and chroot,
+# pivot_root, mount, umount2, move_mount and setns.
+_CONFINING: dict[int, dict[int, int | None]] = {
+    X86_64: {317: 1, 157: 22, **dict.fromkeys((161, 155, 165, 166, 429, 308))},
+    ARM64: {277: 1, 167: 22, **dict.fromkeys((51, 41, 40, 39, 429, 268))},
+}
 _OLDEST = (5, 9)  # which can hand a descriptor to a paused process
 
 ALLOW, NOTIFY, FAIL = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.ENOSYS
@@ -68,7 +78,8 @@ class NoGate(Exception):
 
 def paused_calls(machine: str) -> list[tuple[int, int, int, int, int]]:
     """The ABI and the number of each, and what `_CALLS` has of it."""
-    return [
+    own = ABIS[machine][0][0]
+    return [(own, number, CONFINE, -1, 0) for number in _CONFINING[own]] + [
         (arch, number, *call)
         for arch, numbers in ABIS[machine]
         for number, call in zip(numbers, _CALLS.values(), strict=False)
@@ -81,17 +92,23 @@ def program(machine: str) -> list[tuple[int, int, int, int]]:
     rules = []
     for arch in dict(ABIS[machine]):
         block = [(_LOAD, 0, 0, _NUMBER)]
-        for _, number, kind, _, path in (it for it in paused_calls(machine) if it[0] == arch):
+        for _, number, kind, folder, path in (it for it in paused_calls(machine) if it[0] == arch):
             then = [(_RETURN, 0, 0, NOTIFY)]
             if kind == READ:
                 flags = (_LOAD, 0, 0, _ARGUMENTS + 8 * (path + 1))
-                then[:0] = flags, (_IF_ANY, 0, 1, NOT_READING), (_RETURN, 0, 0, ALLOW)
+                then[:0] = flags, (_IF_ANY, 0, 1, NOT_READING | JUDGED), (_RETURN, 0, 0, ALLOW)
+            elif kind == CONFINE and (adding := _CONFINING[arch][number]):
+                use = (_LOAD, 0, 0, _ARGUMENTS)
+                then[:0] = use, (_IF_EQUAL, 1, 0, adding), (_RETURN, 0, 0, ALLOW)
             elif kind == ACCESS:
                 mode = (_LOAD, 0, 0, _ARGUMENTS + 8 * (path + 1))
                 then[:0] = mode, (_IF_EQUAL, 1, 0, os.R_OK), (_RETURN, 0, 0, ALLOW)
             elif kind == START and arch == X86_64:
                 use = (_LOAD, 0, 0, _ARGUMENTS)
                 then[:0] = use, (_IF_EQUAL, 1, 0, _SET_THREAD), (_RETURN, 0, 0, ALLOW)
+            if kind in (MAKE, MOVE, ACCESS) and folder >= 0 and arch in (X86_64, ARM64):
+                mark = (_LOAD, 0, 0, _ARGUMENTS + 4)
+                then[:0] = mark, (_IF_EQUAL, 0, 1, JUDGED), (_RETURN, 0, 0, ALLOW)
             block += (_IF_EQUAL, 0, len(then), number), *then
         for numbers in (numbers for each, numbers in ABIS[machine] if each == arch):
             block += (_IF_EQUAL, 0, 1, numbers[-1] or 0), (_RETURN, 0, 0, FAIL)

@@ -29,8 +29,15 @@ class GateRefused(Exception):
     """The command must not run. The arguments are the exit code and the lines that say why."""
 
 
+class GateMissing(GateRefused):
+    """The kernel gives none."""
+
+
 class Ungated:
     """A command as a plain child, as under `--no-gate`."""
+
+    def load(self) -> None:
+        """What `run` will need, while the launcher would only wait for the agent."""
 
     def run(
         self, program: str, argv: list[str], env: dict[str, str], on_io: Callable[[], None]
@@ -137,6 +144,12 @@ class Outermost(Ungated):
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         theirs.close()
 
+    def load(self) -> None:
+        try:  # noqa: SIM105 (contextlib is slow to import)
+            import keelmirror.gate.kernel  # noqa: F401
+        except ImportError:  # the gate's process says so
+            pass
+
     def _start(
         self, program: str, argv: list[str], env: dict[str, str], mask: Iterable[int], watch: Watch
     ) -> None:
@@ -145,12 +158,13 @@ class Outermost(Ungated):
         orphans.adopt()  # while the gate starts the command
         kind, *rest = self._gate.receive()
         if kind == "no gate":
-            raise GateRefused(
+            raise GateMissing(
                 _REFUSED,
                 [
                     f"refused the command: unsafe (keel cannot judge the files that it opens, for"
                     f" want of a gate: {rest[0]})",
-                    f"next: use `keel run --no-gate` or {below.NO_GATE}=1, which cover less",
+                    f"next: use `keel run --no-gate`, {below.NO_GATE}=1 or `optional-gate = true`"
+                    " in client.toml, which cover less",
                 ],
             )
         if kind == "held":

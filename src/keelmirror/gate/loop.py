@@ -8,14 +8,13 @@ from __future__ import annotations
 
 import _thread
 import errno
-import fcntl
 import os
 import time
 
 from keelmirror.gate import below, kernel, other_users
 from keelmirror.gate import plain_loop as plain
 from keelmirror.gate.libraries import built_library
-from keelmirror.gate.plain_loop import AGAIN, NO, THIS_ONCE, YES
+from keelmirror.gate.plain_loop import AGAIN, NO, QUIET, THIS_ONCE, YES
 from keelmirror.gate.preloading import Preloader
 from keelmirror.gate.programs import (
     command_line,
@@ -23,6 +22,7 @@ from keelmirror.gate.programs import (
     loads_packages,
     size_if_large,
 )
+from keelmirror.gate.table import built, table
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -30,14 +30,6 @@ if TYPE_CHECKING:
 
     from keelmirror.gate.interface import Judge
 
-    built = plain
-else:
-    try:
-        from keelmirror.gate import _loop as built
-    except ImportError:
-        built = plain
-
-_SET_FLAGS, _WAKE_ON_THIS_CORE = 0x40082104, 1  # Linux 6.6
 _BRIEF_SECONDS, _IDLE_SECONDS = 0.002, 0.1
 _MOST_THREADS, _MOST_NOTES = 256, 20
 _HIDDEN = (
@@ -58,25 +50,31 @@ class Loop:
         failure to its process, where no launcher will report them.
         """
         self._tell, self._told = tell, (0, "")
-        self.judges: list[Judge] = []  # all must agree. Call `forget` after adding one
+        self._judges: list[Judge] = []
         self.unseen: dict[str, None] = {}  # programs that went on unjudged
         self.failures: dict[str, None] = {}  # of calls that were denied for want of an answer
         self.forget = built.forget
         self._taken: dict[int, other_users.Ids | None] = {}  # by threads that decide a call again
         self._seen_starting = set[tuple[bytes, int]]()  # large programs, by first word and size
         self._join, self._threads = join, list[None]()
-        self._preloader = Preloader(library) if (library := built_library("_restart")) else None
+        library = built_library("_restart")
+        self._preloader = Preloader(library, lambda: table.fd) if library else None
+
+    @property
+    def judges(self) -> list[Judge]:
+        """All must agree. Call `forget` after adding one."""
+        return self._judges
+
+    @judges.setter
+    def judges(self, judges: list[Judge]) -> None:
+        self._judges, table.has_one_judge = judges, len(judges) == 1
 
     def start(self, listener: int) -> None:
-        try:  # noqa: SIM105 (contextlib is slow to import)
-            fcntl.ioctl(listener, _SET_FLAGS, _WAKE_ON_THIS_CORE)
-        except OSError:
-            pass
         calls = b"".join(plain.CALL.pack(*it) for it in kernel.paused_calls(os.uname().machine))
-        magics = self.judges[0].magics
-        assert all(len(it) <= 24 and at + len(it) <= plain.HEAD for at, it in magics)
-        packed = b"".join(plain.MAGIC.pack(at, len(it), it) for at, it in magics)
-        self._arguments = listener, calls, packed, self._ask
+        first = self.judges[0]
+        table.prepare(first.magics, first.named, first.held, first.made_at)
+        built.progress()
+        self._arguments = listener, calls, self._ask
         _thread.start_new_thread(self._serve, ())
         _thread.start_new_thread(self._replace_held_up_threads, ())
 
@@ -105,7 +103,7 @@ class Loop:
     def _ask(self, question: int, pid: int, raw_path: bytes, fd: int) -> int:
         """The judges always work with the gate's own ids."""
         thread, answer = _thread.get_ident(), YES
-        if question in (plain.HAS_LIST, plain.SUPPLY):
+        if question in (plain.HAS_LIST, plain.SUPPLY, plain.CONFINING):
             return self._preload(question, pid, os.fsdecode(raw_path))
         if question == plain.AS_ITS_USER:
             self._taken[thread] = other_users.ids_of(pid)
@@ -124,7 +122,9 @@ class Loop:
         try:
             if self._preloader and question == plain.SUPPLY:
                 return self._preloader.supply(pid, name)
-            if self._preloader:
+            if self._preloader and question == plain.CONFINING:
+                self._preloader.note_confined(pid)
+            elif self._preloader:
                 return self._preloader.has_list(pid)
         except OSError:
             pass
@@ -135,10 +135,17 @@ class Loop:
         try:
             if question == plain.JOIN:
                 return self._join(pid)
-            if question in (plain.MADE, plain.MOVING):
+            if question == plain.LEVEL:
+                answers = {judge.level_is_clean(path) for judge in judges}
+                return NO if False in answers else THIS_ONCE if None in answers else YES
+            if question == plain.MADE:
+                return QUIET if all([judge.made(path, pid) for judge in judges]) else YES  # noqa: C419 (each hears)
+            if question == plain.MOVING:
                 for judge in judges:
-                    (judge.made if question == plain.MADE else judge.moving)(path, pid)
+                    judge.moving(path, pid)
                 return YES
+            if question == plain.EXPIRED:
+                return self._expire()
             if question == plain.STARTED:
                 is_read = os.access(path, os.R_OK) or not os.access(path, os.F_OK)  # as a memfd
                 if self._may_be_unread_installer(pid, is_read=is_read):
@@ -156,8 +163,19 @@ class Loop:
                 return all(judge.may_open_archive(path, fd, pid) for judge in judges)
             return all(judge.may_run_in(path, pid) for judge in judges)
         except Exception as error:
+            if question == plain.LEVEL:  # it is met again with the question about the whole path
+                return NO
             self._note_failure(pid, f"{path or 'a file'}: {error!r}")
             return -1 if question == plain.JOIN else NO
+
+    def _expire(self) -> int:
+        """An answer that comes meanwhile would lose its deadline, so they forget twice."""
+        for judge in self.judges:
+            judge.forget_verdicts()
+        table.renew()
+        for judge in self.judges:
+            judge.forget_verdicts()
+        return YES
 
     def _note_failure(self, pid: int, text: str) -> None:
         if self._tell and self._told != (pid, text):

@@ -1,6 +1,6 @@
 """Which folders may hold unpacked packages, by their paths and the names in them alone.
 
-This runs for every new folder that a command reads from, so it opens no file. What such a folder
+This runs for every new folder that a command reads from, so it opens hardly any file. What it
 really holds is read by the agent, with `unpacked_in` of the ecosystem that is named here.
 """
 
@@ -17,16 +17,39 @@ if TYPE_CHECKING:
 MODULES = "node_modules"
 LOST = "lost+found"  # which only root can enter, where a volume is mounted as node_modules
 INSTALLED = ("npm", "pypi")  # the others are built from caches, whose unused packages do no harm
+NO_SCRIPTS = ".no-scripts"  # in the cache from which Bun links, until it starts another program
 OTHER_MODULES = "modules"  # the kind of a folder of modules whose real name is not node_modules
 _NOTES = ".modules.yaml", ".package-lock.json", ".yarn-integrity", ".yarn-state.yml"
 _CONDA = "repodata_record.json"
 WITH_DAEMON, DAEMON = b"-Dorg.gradle.appname=", b".GradleDaemon\0"  # in their command lines
-LOST_VARIABLES = "it has lost keel's variables"  # in the refusal of such an installer
 _STORES = (".pnpm", ".bun", ".store")  # in a node_modules, with the folders that its links lead to
-_PLUGINS = ".pnpm-config"
+_PLUGINS, _NPM_CACHES = ".pnpm-config", "/run/caches/vetted/npm/"
 _PYTHON = (".dist-info", ".egg-info", ".egg", ".keel-old-info", ".keel-new-info")
 _DESCRIPTIONS = {"package.json", "go.mod", "PKG-INFO", ".cargo-ok", ".cargo-checksum.json"}
 _DESCRIPTIONS |= {".yarn-metadata.json", _CONDA}
+
+# By these the gate's table knows which folders and changes the functions below could take for
+# anything. Each fits the end of a path. `*` and `?` fit within a name, `#` a digit, and `%` any
+# character but a dot or an at sign. The table knows of bytecode and of links to modules by itself.
+_IN_MODULES = (
+    *(f"/{parent}/{it}" for parent in (MODULES, _PLUGINS) for it in ("%*", "@*/%*")),
+    "/.store/*/package",
+)
+NAMED = (
+    *(*_IN_MODULES, "@@@*", "/.fingerprint/*", "?@v*", "/@v", "/bin", "/v#*"),
+    *(".dist-info", ".egg-info", "/EGG-INFO"),
+)
+HELD = (
+    *(*_PYTHON, ".pom", "/PKG-INFO", "/.corepack", "/.cargo-ok", "/.cargo-checksum.json"),
+    *("/modules.txt", "/info", *(f"/{it}" for it in _NOTES)),
+)
+# The ends of paths that `unpacked_in` passes over, in a version's folder of each one's cache.
+BESIDE_GOS_FILES: tuple[str, ...] = ".lock", ".tmp", ".partial", ".info", "/list"
+BESIDE_MAVENS_FILES: tuple[str, ...] = (
+    *(".lock", ".tmp", ".part", ".sha1", ".md5", ".sha256", ".sha512", ".lastUpdated"),
+    "/_remote.repositories",
+)
+MADE_AT = *_IN_MODULES, f"/{MODULES}", ".dist-info", "/cache/*-npm-*.zip"
 
 
 def ecosystems_in(folder: str, names: Collection[str]) -> list[str]:
@@ -64,6 +87,31 @@ def is_in_modules(folder: str) -> bool:
         and name not in (MODULES, LOST)
         and not name.startswith((".", "@"))
     )
+
+
+def tree_of(path: str) -> str:
+    """The outermost node_modules above it, if any."""
+    project, found, _ = path.partition(f"/{MODULES}/")
+    return f"{project}/{MODULES}" if found else ""
+
+
+def cache_of(folder: str) -> str:
+    """Keel's cache for Bun or for Yarn 1, if that is a package directly in it."""
+    home, found, below = folder.partition(_NPM_CACHES)
+    if below.startswith("bun/") and "@@@" in below.rpartition("/")[2] and MODULES not in below:
+        return f"{home}{found}bun"
+    if below.startswith("yarn-cache/") and below.count(f"/{MODULES}/") == is_in_modules(below) == 1:
+        return home + found + "/".join(below.split("/")[:2])
+    return ""
+
+
+def is_unpacked_in_cache(folder: str) -> bool:
+    """Whether Bun, uv or Yarn would put a package there, in one of keel's caches."""
+    above, _, name = folder.rpartition("/")
+    is_placed = (
+        "@@@" in name or name.endswith(".zip") or above.rpartition("/")[2].startswith("archive-v")
+    )
+    return is_placed and "/run/caches/vetted/" in folder
 
 
 def is_in_store(folder: str) -> bool:
@@ -124,7 +172,21 @@ def sites_beside(folder: str) -> list[str]:
     libraries = (it for it in (f"{prefix}/lib", f"{prefix}/lib64") if not os.path.islink(it))
     pythons = [f"{each}/{it}" for each in libraries for it in _names(each, "py")]
     sites = (f"{each}/{it}-packages" for each in pythons for it in ("site", "dist"))
-    return [it for it in sites if os.path.isdir(it)]
+    return [it for it in sites if os.path.isdir(it) and not _is_debians_without_programs(it)]
+
+
+def _is_debians_without_programs(site: str) -> bool:
+    """Or nearly every command would wait for verdicts on it, for the sake of /usr/bin."""
+    if not site.endswith("/lib/python3/dist-packages"):
+        return False
+    for info in releases_in(site):
+        try:
+            with open(f"{info}/RECORD", "rb") as record:
+                if b"bin/" in record.read():
+                    return False
+        except OSError:
+            continue
+    return True
 
 
 def neighbours(ecosystem: str, folder: str) -> Iterator[str]:
@@ -158,7 +220,7 @@ def reachable(modules: str, seen: set[str]) -> Iterator[str]:
         return
     seen.add(modules)
     project = modules.partition(f"/{MODULES}")[0]
-    for member in _pnpm_members(modules):
+    for member in pnpm_members(modules):
         yield from reachable(os.path.normpath(f"{project}/{member}/{MODULES}"), seen)
     for entry in _entries(modules):
         real = real_path(entry.path) if entry.is_symlink() else entry.path
@@ -174,7 +236,7 @@ def reachable(modules: str, seen: set[str]) -> Iterator[str]:
             yield from reachable(f"{real}/{MODULES}", seen)
 
 
-def _pnpm_members(modules: str) -> Iterator[str]:
+def pnpm_members(modules: str) -> Iterator[str]:
     """Nothing need link to them. They are the keys below `importers:` in pnpm's notes."""
     try:
         with open(f"{modules}/.pnpm/lock.yaml", errors="surrogateescape") as notes:

@@ -11,6 +11,8 @@ import os
 import stat
 import time
 
+from keelmirror.gate.table import table
+
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
@@ -70,7 +72,7 @@ class _Writer:
 class Outputs:
     def __init__(self) -> None:
         self._writers, self._settling = dict[int, _Writer](), _thread.allocate_lock()
-        self.has_downloaded = False
+        self._switching, self.has_downloaded = _thread.allocate_lock(), False
 
     def follow(self, kind: str, words: list[str], pid: int, tell: Tell) -> None:
         """A program that is about to start."""
@@ -79,6 +81,8 @@ class Outputs:
             self._writers.setdefault(pid, _Writer(kind, pid, words, tell))
         except (FileNotFoundError, ProcessLookupError, PermissionError):  # it is killed, or hidden
             return
+        with self._switching:
+            table.tell_all(self, bool(self._writers))
 
     def made(self, path: str) -> None:
         """A folder, or the target of a rename."""
@@ -100,6 +104,8 @@ class Outputs:
                 finally:
                     if has_ended:
                         del self._writers[writer.pid]
+                        with self._switching:
+                            table.tell_all(self, bool(self._writers))
 
 
 def kind_of(program: str, words: list[str]) -> str:

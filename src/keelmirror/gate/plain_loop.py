@@ -1,4 +1,7 @@
-"""`_loop.c` in Python, for a keel that was installed without a C compiler. Its comments apply."""
+"""`_loop.c` in Python, for a keel that was installed without a C compiler. Its comments apply.
+
+It shares no table, so every call is paused, and every new folder is asked about.
+"""
 
 from __future__ import annotations
 
@@ -14,6 +17,7 @@ import time
 from keelmirror.gate.below import JOINING
 from keelmirror.gate.kernel import (
     ACCESS,
+    CONFINE,
     EXEC,
     MAKE,
     MOVE,
@@ -31,12 +35,14 @@ if TYPE_CHECKING:
     from collections.abc import Callable
 
 FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED = range(9)  # questions
-AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY = range(9, 13)
-NO, YES, THIS_ONCE, AGAIN = range(4)  # answers
+AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY, LEVEL, EXPIRED, CONFINING = range(9, 16)
+NO, YES, THIS_ONCE, AGAIN, QUIET = range(5)  # answers
 CALL, MAGIC, HEAD = struct.Struct("Iiiii"), struct.Struct("II24s"), 512
+MAGICS, NEVER = 16, 2**63 - 1
 
 _PAUSED, _REPLY = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _RECEIVE, _SEND, _ADD_FD = 0xC0502100, 0xC0182101, 0x40182103
+_SET_FLAGS, _WAKE_ON_THIS_CORE = 0x40082104, 1
 _GO_ON, _WORKING_FOLDER, _OPENAT2, _PAGE, _PATH_MAX = 1, -100, 437, 4096, 4096
 _PLACE = os.O_PATH | os.O_CLOEXEC
 _IN_ROOT = struct.pack("QQQ", _PLACE, 0, 0x10)
@@ -49,6 +55,14 @@ _TRUSTED_NS, _SETTLED_NS, _SLOTS = 10_000_000, 20_000_000, 1 << 15
 _known: dict[bytes, tuple[int, int, int, int]] = {}  # the age, the stamp, until when, the answer
 _age = _received = 0
 _receivers: list[None] = []  # one for each thread that waits for a call
+_magics: list[tuple[int, bytes]] = []
+_until = NEVER, NEVER
+
+
+def prepare(rules: bytes) -> int:
+    given = MAGIC.iter_unpack(rules[: MAGICS * MAGIC.size])
+    _magics[:] = ((at, magic[:size]) for at, size, magic in given if size)
+    return -1
 
 
 def forget() -> None:
@@ -56,16 +70,49 @@ def forget() -> None:
     _known = {}
 
 
+def epoch() -> int:
+    return 0
+
+
+def end_at(boot: int, real: int) -> None:
+    global _until
+    _until = boot, real
+
+
+def switch_to(lists: bool, tells_all: bool) -> None:
+    pass
+
+
+def stamp(folder: bytes, must_be_settled: bool) -> int:
+    try:
+        found = [os.stat(it) for it in (folder, folder + b"/package.json")]
+    except OSError:
+        return 0
+    if must_be_settled and max(it.st_ctime_ns for it in found) > time.time_ns() - _SETTLED_NS:
+        return 0
+    return hash((*((it.st_dev, it.st_ino, it.st_ctime_ns) for it in found),)) % 2**64
+
+
+def last_change(folder: bytes) -> int:
+    return NEVER
+
+
+def vouch(since: int, stamps: bytes) -> None:
+    pass
+
+
 def progress() -> tuple[int, int]:
     return _received, len(_receivers)
 
 
-def serve(
-    listener: int, calls: bytes, magics: bytes, ask: Callable[[int, int, bytes, int], int]
-) -> None:
+def serve(listener: int, calls: bytes, ask: Callable[[int, int, bytes, int], int]) -> None:
     global _received
-    gate, waiting = _Gate(listener, calls, magics, ask), select.poll()
+    gate, waiting = _Gate(listener, calls, ask), select.poll()
     waiting.register(listener, select.POLLIN)
+    try:  # noqa: SIM105 (contextlib is slow to import)
+        fcntl.ioctl(listener, _SET_FLAGS, _WAKE_ON_THIS_CORE)
+    except OSError:
+        pass
     while not _receivers:
         paused = bytearray(_PAUSED.size)
         _receivers.append(None)
@@ -93,11 +140,10 @@ def serve(
 
 class _Gate:
     def __init__(
-        self, listener: int, calls: bytes, magics: bytes, ask: Callable[[int, int, bytes, int], int]
+        self, listener: int, calls: bytes, ask: Callable[[int, int, bytes, int], int]
     ) -> None:
         self._listener, self._asking, self.again = listener, ask, False
         self._calls = {it[:2]: it[2:] for it in CALL.iter_unpack(calls)}
-        self._magics = [(at, magic[:size]) for at, size, magic in MAGIC.iter_unpack(magics)]
 
     def _ask(self, question: int, pid: int, path: bytes, fd: int) -> int:
         answer = self._asking(question, pid, path, fd)
@@ -113,6 +159,10 @@ class _Gate:
         folder = _WORKING_FOLDER if folder_at < 0 else ctypes.c_int(arguments[folder_at]).value
         if kind == READ and folder == JOINING:
             return self._give(call, self._ask(JOIN, pid, b"", -1))
+        if kind == CONFINE:
+            return 0, 0, _GO_ON
+        if time.clock_gettime_ns(time.CLOCK_BOOTTIME) >= _until[0] or time.time_ns() >= _until[1]:
+            self._ask(EXPIRED, pid, b"", -1)
         width = (1 << (64 if arch & 0x80000000 else 32)) - 1
         try:
             how = peek(pid, arguments[2] & width, 8) if kind == READ_HOW else b""
@@ -186,7 +236,7 @@ class _Gate:
         fd = os.open(f"/proc/self/fd/{place}", os.O_RDONLY | os.O_NONBLOCK)
         try:
             head = os.pread(fd, HEAD, 0)
-            is_archive = any(head.startswith(magic, at) for at, magic in self._magics)
+            is_archive = any(head.startswith(magic, at) for at, magic in _magics)
             return self._ask(ARCHIVE, pid, path, fd) if is_archive else YES
         finally:
             os.close(fd)

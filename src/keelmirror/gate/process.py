@@ -163,6 +163,13 @@ class GateProcess:
             kind, *rest = nested.receive()
             if kind == "outside" and _is_confined_only_by_gate(pid):
                 self._tell("outside", fds=[nested.fd])
+            elif kind == "piped":
+                code = max(it.refusal_of_stream(rest[0], pid) for it in self._loop.judges)
+                if code and rest[1]:  # a part of it has gone on
+                    from keelmirror.gate.pipes import end_readers
+
+                    end_readers(pid)
+                nested.send("judged", code)
             elif kind == "begin":
                 judge, judged = self._begin(rest[0], rest[1], rest[2], pid)
                 self._launchers.add(pid)

@@ -2,6 +2,9 @@
 
 from __future__ import annotations
 
+import os
+
+RELAY = os.path.join(os.path.dirname(__file__), "relay.py")
 _LONGEST_CALL = 1 << 14  # bytes, within which an installer has its verb
 _BUILDERS = "cargo", "go", "java"
 _JAVASCRIPT = "node", "nodejs", "pnpm", "bun"
@@ -22,6 +25,10 @@ def command_line(pid: int) -> bytes:
             return file.read(_LONGEST_CALL)
     except OSError:
         return b""
+
+
+def is_relay(pid: int) -> bool:
+    return command_line(pid).split(b"\0")[1:3] == [b"-IS", os.fsencode(RELAY)]
 
 
 def loads_packages(name: str, call: bytes) -> bool:

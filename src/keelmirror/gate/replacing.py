@@ -33,8 +33,9 @@ def _aarch64(path: int, argv: int, env: int) -> bytes:
 _MACHINES = {"x86_64": (_x86_64, (158, 2, 257)), "aarch64": (_aarch64, (96, 56))}
 
 
-def replace(pid: int, first: list[bytes], more_env: list[bytes]) -> bool:
-    """The command `first` runs, with the program's own words after it.
+def replace(pid: int, first: list[bytes], more_env: list[bytes], program: bytes = b"") -> bool:
+    """The command `first` runs, with the program's own words after it, or else that `program`
+    with just those. The variables replace any of the same names.
     False if the kernel forbids that, and the program is then as it was.
     """
     code_for, starts = _MACHINES[os.uname().machine]
@@ -43,22 +44,26 @@ def replace(pid: int, first: list[bytes], more_env: list[bytes]) -> bool:
             number, *_, resumed = file.read().split()
         with open(f"/proc/{pid}/stat", "rb") as file:
             stack = int(file.read().rpartition(b")")[2].split()[_STACK_FIELD])
+        with open(f"/proc/{pid}/environ", "rb") as file:
+            names = [it.partition(b"=")[0] for it in file.read().split(b"\0")]
         if int(number) not in starts:
             return False
         with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
             fd = memory.fileno()
             (count,) = struct.unpack("Q", os.pread(fd, _WORD, stack))
-            env = _pointers(fd, stack + _WORD * (count + 2))
+            own = zip(_pointers(fd, stack + _WORD * (count + 2)), names, strict=False)
+            replaced = {it.partition(b"=")[0] for it in more_env}
+            env = [pointer for pointer, name in own if name not in replaced]
             argv = stack + _WORD * (1 - len(first))
-            texts = [it + b"\0" for it in (*first, *more_env)]
+            texts = [it + b"\0" for it in (*first, *more_env, program or first[0])]
             size = sum(map(len, texts)) + _WORD * (len(env) + len(more_env) + 1)
             if size > _ROOM:
                 return False
             start = at = (argv - size) & _ALIGNED
             at += _WORD * (len(env) + len(more_env) + 1)
             places = [(at := at + len(it)) - len(it) for it in texts]
-            block = _packed([*env, *places[len(first) :], 0]) + b"".join(texts)
-            os.pwrite(fd, code_for(places[0], argv, start), int(resumed, 16))
+            block = _packed([*env, *places[len(first) : -1], 0]) + b"".join(texts)
+            os.pwrite(fd, code_for(places[-1], argv, start), int(resumed, 16))
             os.pwrite(fd, block.ljust(argv - start, b"\0") + _packed(places[: len(first)]), start)
     except (OSError, ValueError):
         return False

@@ -58,10 +58,12 @@ class ShellJudge(RestoringJudge):
         self._follow(pid, is_writer=is_alone and bool(outputs.kind_of(program, words)))
         return may_start
 
-    def made(self, path: str, pid: int) -> None:
-        super().made(path, pid)
+    def made(self, path: str, pid: int) -> bool:
+        """`may_open` needs each package that a program without a launcher has laid."""
+        is_quiet = super().made(path, pid)
         if marks.holder_of(path) or path.endswith(f"/{marks.MODULES}"):
             self._follow(pid)
+        return is_quiet and bool(self._launchers_above(pid))
 
     def may_open(self, path: str, pid: int) -> bool:
         """No launcher will change its exit code, so one that has laid a stopped package dies."""

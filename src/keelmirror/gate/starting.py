@@ -22,6 +22,7 @@ _IGNORED_BY_PYTHON = signal.SIGPIPE, signal.SIGXFSZ
 # `ssh-agent ./ci.sh`, stays below it and gains no privileges.
 PRIVILEGED = """sudo sudoedit su doas pkexec sg newgrp passwd crontab at mount umount fusermount
     fusermount3 newuidmap newgidmap ping"""
+BEFORE_HOOK = "KEEL_BEFORE_HOOK"  # a Python's name on a line, then `=` and any PYTHONPATH
 _SHELL = "/bin/sh"  # for a script without a `#!` line, as shells and `env` have it
 
 
@@ -108,7 +109,12 @@ def end_as(code: int) -> int:
 
 
 def first_environment() -> dict[str, str]:
-    """As it was before Python added a locale to it."""
+    """As it was before Python added a locale to it, and the gate its hook."""
     with open("/proc/self/environ", "rb") as file:
         pairs = (os.fsdecode(item).partition("=") for item in file.read().split(b"\0"))
-        return {name: value for name, equals, value in pairs if name and equals}
+        env = {name: value for name, equals, value in pairs if name and equals}
+    if BEFORE_HOOK in env:
+        _, had_one, env["PYTHONPATH"] = env.pop(BEFORE_HOOK).partition("\n=")
+        if not had_one:
+            del env["PYTHONPATH"]
+    return env

@@ -14,12 +14,13 @@ from keelmirror.errors import BadAnswer, Forbidden, KeelError, inert
 from keelmirror.node.health import ask_all, leader_of
 from keelmirror.trust.tokens import auditing_token, reading_token
 from keelmirror.wire import incidents
-from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
+from keelmirror.wire.calls import NODE_FAILURES, HttpError, addresses, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.incidents import Bundlers, Fetchers, LogAsk, LogPage, Who
 from keelmirror.wire.messages import MAX_BATCH, Status, decode
 
 MEMBERS_SECONDS = 2
+LOOKUP_SECONDS = 8  # a resolver tries its second server after five
 REPLICA_SECONDS = 10  # then the mirrors are asked
 PAGE_SECONDS = 2  # for the first page, however long it took to choose a node
 ANSWER_BYTES = 256 << 20
@@ -59,10 +60,13 @@ async def _mirror_lists(
 ) -> list[tuple[Peer, ...]]:
     """From the first nodes to answer."""
     caller, lists = Caller(reading_token(config.token), config.ca), []
-    asks = [
-        asyncio.create_task(caller.read(node.url, incidents.MEMBERS, patience=MEMBERS_SECONDS))
-        for node in nodes
-    ]
+
+    async def read(url: str) -> bytes:
+        async with asyncio.timeout(LOOKUP_SECONDS):
+            await addresses(url)
+        return await caller.read(url, incidents.MEMBERS, patience=MEMBERS_SECONDS)
+
+    asks = [asyncio.create_task(read(node.url)) for node in nodes]
     try:
         for ask in asyncio.as_completed(asks):
             with suppress(*NODE_FAILURES):

@@ -21,7 +21,9 @@ from keelmirror.install.ancestors import HELD
 
 _FLOCK = struct.Struct("hhqqi4x")
 _LEVELS = 1 << 16  # of installs within scripts, each with a byte
-_FIRST_MARK = 1 << 56  # beyond every tree's bytes
+_FIRST_MARK = (1 << 56) + int.from_bytes(
+    os.urandom(7)
+)  # of this process, beyond every tree's bytes
 
 
 class Busy(Exception):
@@ -42,10 +44,16 @@ class TreeLocks:
 
     def variables(self) -> dict[str, str]:
         """For what runs while these are held."""
-        marks = [(root, _FIRST_MARK + int.from_bytes(os.urandom(7))) for root in self._held]
-        for root, mark in marks:
+        for root, mark in self._marks(self._held):
             self._lock(root, os.path.dirname(root), mark)
-        return {HELD: json.dumps([*self._inherited, *marks])}
+        return self.variables_for(self._held)
+
+    def variables_for(self, roots: Iterable[str]) -> dict[str, str]:
+        """What `variables` will give in this process, once it holds these."""
+        return {HELD: json.dumps([*self._inherited, *self._marks(roots)])}
+
+    def _marks(self, roots: Iterable[str]) -> list[tuple[str, int]]:
+        return [(it, mark) for mark, it in enumerate(roots, _FIRST_MARK + len(self._inherited))]
 
     def take(self, root: Path | str) -> None:
         """It never waits. Whoever meets Busy must release all, so that no two wait in a circle."""

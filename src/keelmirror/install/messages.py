@@ -31,6 +31,8 @@ def report_of(
     trees, head, earlier = installed.trees, installed.head, options.get("earlier", {})
     installed = installed.counting(Installed([], [], None, *earlier.get("downloaded", ())))
     commands = [*(it for tree in trees for it in tree.changes.commands), *installed.instead]
+    begun = tuple(it.precedes for it in commands if it.precedes)
+    installed = installed._replace(postponed=installed.postponed + begun)
     absent = () if installed.postponed else sorted(installed.absent)
     notes = [f"left out {it}: it is optional, and unlisted" for it in absent]
     notes += () if earlier else passed_over(request)
@@ -50,8 +52,10 @@ def report_of(
             for it in commands
         ],
         "endings": [(pickle.dumps(it.at_end), [*it.in_the_way]) for it in commands],
+        "jobs": [pickle.dumps(it.job) if it.job else b"" for it in commands],
         "after": [pickle.dumps(it) for it in _last_steps(installed) if commands],
         "postponed": installed.postponed,
+        "has_begun": request.has_begun or bool(begun),
         "postponed_for": pickle.dumps([*installed.postponed_for]),
         "handed_over": [
             *completed,
@@ -79,6 +83,7 @@ def report_of(
                 *map(_pin, {*request.taken_out}),
             ]
         ),
+        "built": sorted(name for tree in trees for name in tree.changes.built),
         "absent": list(absent),
         "unverified": _unverified(installed),
         "downloaded": {"files": installed.downloaded_files, "bytes": installed.downloaded_bytes},
@@ -126,8 +131,9 @@ def _lines(installed: Installed) -> list[str]:
     if files := installed.downloaded_files:
         lines.append(f"Downloaded {_packages(files)} ({installed.downloaded_bytes / 1e6:,.1f} MB)")
     for tree in installed.trees:
-        added, removed = _added(tree), tree.changes.removed
+        added, removed, made = _added(tree), tree.changes.removed, tree.changes.built
         done = [f"installed {_packages(len(added))}"] * bool(added)
+        done += [f"built {_packages(len(made))}"] * bool(made)
         done += [f"removed {_packages(len(removed))}"] * bool(removed)
         if kept := sum(bool(it.laid_from) for it in tree.archives):
             done.append(f"checked {_packages(kept)} in place")
@@ -136,7 +142,7 @@ def _lines(installed: Installed) -> list[str]:
         lines.append(f"{tree.layout.lockfile.name}: {', '.join(done) or 'no packages'}")
         if len(added) + len(removed) <= LISTED:
             pins = (it.project + ecosystem(it.ecosystem).pin_separator + it.version for it in added)
-            changes = [*((name, "-") for name in removed), *((name, "+") for name in pins)]
+            changes = [*((name, "-") for name in removed), *((it, "+") for it in (*pins, *made))]
             lines += (f" {sign} {name}" for name, sign in sorted(changes))
     if installed.trees and installed.head:
         kept = len(_unverified(installed))

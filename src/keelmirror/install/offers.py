@@ -42,7 +42,7 @@ def _may_have_more(leaves: Sequence[Leaf], page: UpstreamListing | None) -> bool
 async def _pages(
     client: Client, targets: Sequence[Target], found: Sequence[Sequence[Leaf]]
 ) -> list[UpstreamListing | None]:
-    blobs = list(map(_page_blob, found))
+    blobs = list(map(page_blob, found))
     packed = await client.blobs_if_prompt(list(filter(None, blobs))) or {}
 
     def read() -> list[UpstreamListing | None]:
@@ -60,7 +60,7 @@ def _common_start(leaves: Sequence[Leaf]) -> str:
     return os.path.commonprefix([it.filename for it in offered(leaves)])  # noqa: RUF071
 
 
-def _page_blob(leaves: Sequence[Leaf]) -> Blob | None:
+def page_blob(leaves: Sequence[Leaf]) -> Blob | None:
     return next((it.document for it in leaves if type(it) is Project and it.upstream), None)
 
 

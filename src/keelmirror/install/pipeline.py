@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, ExitStack, suppress
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Beginning, Client
@@ -25,6 +25,7 @@ from keelmirror.install.staging import Staging
 from keelmirror.install.store import Store
 from keelmirror.install.store.package import StoreFull
 from keelmirror.install.store.spares import Spares
+from keelmirror.install.threads import in_thread
 from keelmirror.install.trees.formats import LOCKFILES
 from keelmirror.install.trees.layout import (
     STAGING,
@@ -34,13 +35,13 @@ from keelmirror.install.trees.layout import (
     Layout,
     Leftover,
     LockedArchive,
+    TreeChanged,
     Unsupported,
 )
 from keelmirror.install.unlisted import require_known
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry
 
-T = TypeVar("T")
 ShowProgress = Callable[[int, int, int], None]  # packages staged, of how many, bytes downloaded
 # Gets lockfiles, whose names it moves to the upstreams that they mean.
 MoveNames = Callable[[Client, InstallRequest, Sequence[Path]], Awaitable[None]]
@@ -126,6 +127,9 @@ async def install(
                 ) from None
             request = request._replace(afresh=True)
             continue
+        except TreeChanged:
+            request = request._replace(has_changed=True)
+            continue
         except StoreFull:
             if request.is_home_full:
                 raise
@@ -154,6 +158,8 @@ async def _attempt(
             layouts, instead = await _plan_alone(request, locks, client.timeout)
             if not layouts:
                 return Installed([], instead)
+            if request.expect_commands and (is_early := any(it.runs_commands for it in layouts)):
+                request.expect_commands(str(request.folder), locks.roots)
             # Leaving these can take long, or wait for threads, so the loop does not do it.
             stack.push_async_callback(in_thread, (slow := ExitStack()).close)
             closing, trees = slow.enter_context(ExitStack()), []
@@ -179,6 +185,8 @@ async def _attempt(
                     instead += unsupported.commands
             if not trees:
                 return Installed([], instead)
+            if request.expect_commands and not is_early and any(it.runs_commands for it in layouts):
+                request.expect_commands(str(request.folder), locks.roots)  # it has chosen an sdist
             home = Path(trees[0].staging.scratch) if request.is_home_full else request.home
             store = await in_thread(slow.enter_context, Store(home, timeout=client.timeout))
             store.keeps_reserve = not request.is_home_full
@@ -188,6 +196,15 @@ async def _attempt(
             if all(tree.takes_spares for tree in trees):
                 store.spares, store.spares_go_to = spares, trees[0].staging.scratch
             slow.callback((stager := Stager(trees, store, partial(_redated, client))).close)
+            if request.relay and any(tree.layout.builds for tree in trees):
+                from keelmirror.install.beside import Beside
+
+                is_alone = len(trees) == 1 and not instead
+                beside = Beside(client, begun, store, request.relay, stager.progress, is_alone)
+                slow.callback(beside.close)
+                slow.callback(stager.close)  # which may be linking what was built
+                for tree in (it for it in trees if it.layout.builds):
+                    tree.building = await stack.enter_async_context(beside.working_for(tree))
             if show:
                 stack.callback(asyncio.create_task(_keep_showing(show, trees, stager)).cancel)
             try:
@@ -328,16 +345,6 @@ async def _stopped_in(
     return found
 
 
-async def in_thread(work: Callable[..., T], *arguments: object) -> T:
-    """If it is cancelled, it still waits for the work, which holds this install's locks."""
-    future = asyncio.get_running_loop().run_in_executor(None, work, *arguments)
-    try:
-        return await asyncio.shield(future)
-    except asyncio.CancelledError:
-        await asyncio.wait([future])
-        raise
-
-
 async def _plan_alone(
     request: InstallRequest, locks: TreeLocks, timeout: float
 ) -> tuple[list[Layout], list[InstallerCommand]]:
@@ -347,7 +354,9 @@ async def _plan_alone(
         try:
             if awaited:
                 locks.take(awaited)
-            layouts, instead = await in_thread(plan, request._replace(lock=locks.take))
+            # Layouts pickle it.
+            planned = request._replace(lock=locks.take, expect_commands=None, relay=None)
+            layouts, instead = await in_thread(plan, planned)
             break
         except Busy as busy:
             locks.release()

@@ -21,6 +21,8 @@ def request_of(
     fields["requirements"] = tuple(Path(cwd, it) for it in options.get("requirements", ()))
     fields["omit"] = frozenset([*options.get("omit", ()), *["dev"] * options.get("no_dev", 0)])
     fields["only"] = tuple(dict.fromkeys(options.get("only", ())))
+    fields["has_begun"] = options.get("earlier", {}).get("has_begun", False)
+    fields["lockfiles"] = {k: (*it.lockfiles, *it.other_lockfiles) for k, it in LOCKFILES.items()}
     fields |= {"folder": folder, "env": env, "home": home}
     return InstallRequest(**fields)
 
@@ -64,6 +66,7 @@ def load_layouts() -> None:
     """They otherwise load on first use."""
     import pkgutil
 
+    import_module("keelmirror.install.beside")
     for package in (npm, pypi):
         for module in pkgutil.iter_modules(package.__path__, f"{package.__name__}."):
             import_module(module.name)

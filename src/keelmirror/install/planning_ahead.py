@@ -62,7 +62,12 @@ class PlanningAhead:
 
 
 def _plan(options: Mapping[str, Any], env: Mapping[str, str], pipe: BinaryIO) -> None:
-    from keelmirror.config import home_path
+    from keelmirror.install.tuning import tune_process
+
+    tune_process()
+    from pathlib import Path
+
+    from keelmirror.home import home_of
     from keelmirror.install.locks import TreeLocks
     from keelmirror.install.planning import plan, request_of
     from keelmirror.install.trees.formats import LOCKFILES
@@ -78,7 +83,7 @@ def _plan(options: Mapping[str, Any], env: Mapping[str, str], pipe: BinaryIO) ->
             pipe.flush()
             has_said = True
 
-    request, locks = request_of(options, os.getcwd(), env, home_path()), TreeLocks(env)
+    request, locks = request_of(options, os.getcwd(), env, Path(home_of(env))), TreeLocks(env)
     try:
         for name in request.only or LOCKFILES:
             layouts, _ = plan(request._replace(only=(name,), lock=locks.take, announce=announce))

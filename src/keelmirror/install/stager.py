@@ -9,13 +9,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
-from pathlib import Path
 from queue import PriorityQueue
 from threading import Lock
 
-from keelmirror.client.transfer.cache import Bytes
 from keelmirror.client.transfer.downloads import Arrival
 from keelmirror.errors import KeelError
+from keelmirror.install.backlog import Backlog, Contents, Inflating
 from keelmirror.install.staging import Staging
 from keelmirror.install.store import Package, Store
 from keelmirror.install.trees.layout import (
@@ -52,6 +51,7 @@ class Tree:
     takes_spares: bool = False
     changes: TreeChanges = field(default_factory=TreeChanges)
     instead: Sequence[InstallerCommand] = ()  # if the layout has given up
+    building: Awaitable[None] | None = None  # the layout's `work_beside`
 
 
 class Stager:
@@ -64,18 +64,22 @@ class Stager:
             if not archive.only_judged:
                 self._by_project[archive.target.project].append(position)
         self._known: dict[tuple[str, str, str], list[int]] = {}
-        cores = min(len(os.sched_getaffinity(0)), MOST_CORES)
+        self._cores = cores = min(len(os.sched_getaffinity(0)), MOST_CORES)
         self._threads = ThreadPoolExecutor(cores + 2)  # some only wait
+        self._for_large, self._inflating = ThreadPoolExecutor(cores), Inflating()
         self._jobs: list[Future[None]] = []
         self._waiting: PriorityQueue[tuple[float, int, Callable[[], None]]] = PriorityQueue()
         self._numbers, self._turn = count(), Lock()
-        self._is_store_empty = store.is_empty()
+        store.stamp_key = max(store.stamp_key, *(it.layout.stamp_key for it in trees))  # npm's
+        self._is_store_empty, self._backlog = store.is_empty(), Backlog(store.folder)
         self.entries: list[Entry] = []  # of all archives, once none of them is refused
         self.downloaded_files = self.downloaded_bytes = 0
 
     def close(self) -> None:
         """Waits for what the threads are in the middle of."""
+        self._for_large.shutdown(wait=False, cancel_futures=True)
         self._threads.shutdown(cancel_futures=True)
+        self._for_large.shutdown()
 
     def progress(self, files: int, size: int) -> None:
         self.downloaded_files += files
@@ -88,17 +92,24 @@ class Stager:
         answers, entries = [], [it for it in entries if it.project in self._by_project]
         if self._is_store_empty:  # so downloads need not wait for a thread
             return entries
-        for part in _parts(entries, REUSED_BYTES):
+        if self._store.spares and len(entries) > AT_ONCE:
+            digests = {it.digest for it in entries}
+            await asyncio.wrap_future(self._threads.submit(self._store.expect, digests))
+        for_each_core = sum(it.size for it in entries) // (4 * self._cores)  # a few parts
+        for part in _parts(entries, min(REUSED_BYTES, for_each_core)):
             lacking: Future[list[Entry]] = Future()
             lacking.set_running_or_notify_cancel()
-            self._submit(math.inf, partial(self._reuse, part, lacking))  # downloads wait for it
+            self._submit(math.inf, partial(self._reuse, part, lacking), part[0])  # downloads wait
             answers.append(asyncio.wrap_future(lacking))
         return [entry for each in await asyncio.gather(*answers) for entry in each]
 
     def take(self, arrivals: Sequence[Arrival]) -> None:
         contents = dict(arrivals)
         for part in _parts([*contents], UNPACKED_BYTES):
-            self._submit(part[0].size, partial(self._unpack, {it: contents[it] for it in part}))
+            if kept := self._backlog.keep(these := {it: contents[it] for it in part}):
+                self._queue(part[0], kept)
+            else:
+                self._submit(math.inf, partial(self._put_aside, part[0], these))
 
     async def prepare(self, files: Sequence[Sequence[Entry]]) -> None:
         for (_, archive), entries in zip(self._archives, files, strict=True):
@@ -119,16 +130,33 @@ class Stager:
             if not job.done():
                 await asyncio.wrap_future(job)
             job.result()
+        for tree in self._trees:
+            if tree.building and not tree.instead:
+                await tree.building
+                await asyncio.wrap_future(self._threads.submit(self._lay_built, tree))
         await asyncio.wrap_future(self._threads.submit(self._finish, young))
 
     def erase(self, digests: Sequence[bytes]) -> None:
         self._store.to_erase += digests
 
-    def _submit(self, urgency: float, work: Callable[[], None]) -> None:
+    def _submit(self, urgency: float, work: Callable[[], None], first: Entry | None = None) -> None:
+        def in_room(entry: Entry) -> None:
+            with self._inflating.room_for(entry):
+                work()
+
+        if first and self._inflating.is_large(first):
+            self._jobs.append(self._for_large.submit(in_room, first))
+            return
         self._waiting.put((-urgency, next(self._numbers), work))
         self._jobs.append(self._threads.submit(lambda: self._waiting.get_nowait()[2]()))
 
+    def _queue(self, first: Entry, contents: Callable[[], Contents]) -> None:
+        self._submit(first.size, lambda: self._unpack(contents()), first)
+
     # The rest runs in the threads.
+
+    def _put_aside(self, first: Entry, contents: Contents) -> None:
+        self._queue(first, self._backlog.put_aside(contents))
 
     def _positions(self, entry: Entry) -> list[int]:
         """Of the archives that it is the file of, and that are to be laid."""
@@ -148,17 +176,19 @@ class Stager:
         found: dict[Entry, Package] = {}
         entries = [*filter(self._positions, entries)]
         try:
-            algorithms = {it.digest: self._algorithms(it) for it in entries}
+            algorithms: dict[bytes, set[str]] = defaultdict(set)
+            for entry in entries:
+                algorithms[entry.digest] |= self._algorithms(entry)
             stored = self._store.find(algorithms, algorithms)
             for entry in entries:
                 package = stored.get(entry.digest)
-                if package and self._algorithms(entry) <= package.hashes.keys():
+                if package and algorithms[entry.digest] <= package.hashes.keys():
                     found[entry] = package
         finally:
             lacking.set_result([entry for entry in entries if entry not in found])
         self._lay(found)
 
-    def _unpack(self, contents: Mapping[Entry, Bytes | Path]) -> None:
+    def _unpack(self, contents: Contents) -> None:
         entries = [*filter(self._positions, contents)]
         try:
             packages = self._store.add_all(
@@ -185,9 +215,11 @@ class Stager:
         with self._turn:
             for entry, package in packages.items():
                 self._lay_one(entry, package)
-            links = [link for tree in self._trees for link in tree.staging.take_links()]
+            links = [(it.staging, link) for it in self._trees for link in it.staging.take_links()]
             entries = [it for tree in self._trees for it in tree.staging.take_entries()]
-        self._store.link(links)
+        stamps = self._store.link([link for _, link in links])
+        for (staging, (_, placement, _)), stamp in zip(links, stamps, strict=True):
+            staging.stamps[placement.to] = stamp
         self._store.add_entries(entries)
         for package in packages.values():
             package.release()
@@ -204,6 +236,10 @@ class Stager:
                 except Unsupported as unsupported:
                     tree.instead = unsupported.commands
 
+    def _lay_built(self, tree: Tree) -> None:
+        tree.layout.lay_built(tree.staging)
+        self._store.link(tree.staging.take_links())
+
     def _finish(self, young: Sequence[tuple[Tree, Entry]]) -> None:
         for tree in self._trees:
             if not tree.instead:
@@ -211,7 +247,9 @@ class Stager:
                     raise KeelError("the catalog changed during the install: try again")
                 try:
                     for it in (entry for owner, entry in young if owner is tree):
-                        raise tree.layout.hand_over(f"{it.project}@{it.version} is under a day old")
+                        raise tree.layout.hand_over(
+                            f"{it.project}@{it.version} is under {tree.layout.least_age} old"
+                        )
                     tree.changes = tree.layout.finish(tree.staging)
                     self._store.link(tree.staging.take_links())
                     self._store.add_entries(tree.staging.take_entries())

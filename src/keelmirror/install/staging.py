@@ -8,11 +8,13 @@ from functools import cached_property
 from pathlib import Path
 from typing import Self
 
+from keelmirror.ecosystems.archive_files import folders_of
 from keelmirror.errors import KeelError
 from keelmirror.install.store import Package, files
 from keelmirror.install.store.files import NewEntry
 from keelmirror.install.trees.layout import STAGING, Placement, StoredPackage, TreeChanges
 from keelmirror.install.trees.renames import Renames, clear_away, is_folder
+from keelmirror.install.trees.stamps import known_list
 from keelmirror.toolchains.pypi.scan.suffixes import COMING, GOING
 
 _NAMES = sys.getfilesystemencoding(), sys.getfilesystemencodeerrors()  # os.fsencode is slow
@@ -25,6 +27,9 @@ class Staging:
         self._base, self._root = str(base), root
         self._links: list[tuple[Package, Placement, str]] = []
         self._entries: dict[str, NewEntry] = {}
+        self._packages: dict[str, Package] = {}  # by the folders that they are linked to
+        self._others: set[str] = set()  # where anything else is staged, or may have been
+        self.stamps: dict[str, tuple[int, int]] = {}  # by such folders, as the store gives them
 
     def __enter__(self) -> Self:
         root = self._root
@@ -68,10 +73,14 @@ class Staging:
 
     def path(self, path: str) -> str:
         files.add_entries(tuple(self.take_entries()))
+        self._others.add(path)
         return f"{self._tree}/{_inside(path)}"
 
     def link(self, package: StoredPackage, placement: Placement) -> None:
         assert isinstance(package, Package)
+        if placement.to in self._packages or placement.source:
+            self._others.add(placement.to)
+        self._packages[placement.to] = package
         self._links.append((package, placement, f"{self._tree}/{_inside(placement.to)}"))
 
     def take_links(self) -> list[tuple[Package, Placement, str]]:
@@ -96,12 +105,29 @@ class Staging:
         self.write_with_mode(path, target.encode(*_NAMES), files.SYMLINK)
 
     def write_with_mode(self, path: str, content: bytes, mode: int) -> None:
+        self._others.add(path)
         self._entries[path] = NewEntry(
             f"{self._tree}/{_inside(path)}".encode(*_NAMES), content, mode
         )
 
     def mkdir(self, path: str) -> None:
+        self._others.add(path)
         os.makedirs(f"{self._tree}/{_inside(path)}", exist_ok=True)
+
+    def known_stamps(self) -> bytes:
+        if "mtime_ns" in vars(self):  # the sources have been dated since
+            return b""
+        mixed = folders_of([*self._others, *self._packages]) | self._others
+        outers = mixed & self._packages.keys()
+        for inner in self._packages if outers else ():  # into which another package may reach
+            outer = inner
+            while outer:
+                outer, _, name = outer.rpartition("/")
+                if outer in outers and (
+                    outer in self._others or name in self._packages[outer].top_names
+                ):
+                    mixed.add(inner)
+        return known_list(it for to, it in self.stamps.items() if it[0] and to not in mixed)
 
     def obstacle(self, changes: TreeChanges) -> str | None:
         """A path that the commit could fill only by deleting, or following, what is not to go."""

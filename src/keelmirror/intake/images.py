@@ -34,11 +34,13 @@ from keelmirror.intake.image_registry import ImageRegistry
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.refresh import AWAITED_SECONDS, GAP_SECONDS
 from keelmirror.intake.saving import Saver
+from keelmirror.intake.stopped_layers import StoppedLayers
 from keelmirror.intake.unread_indexes import UnreadIndexes
 from keelmirror.intake.web import Absent, NotFound, Trouble
 from keelmirror.intake.work import Rounds
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State
+from keelmirror.wire.queries import UNPACKED
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import Take, TakeManifest, TakeTag
 
@@ -67,6 +69,7 @@ class ImageAdmitter:
         self._takes, self._looks = Rounds(GAP_SECONDS), Rounds(0)
         self._turns = {it: asyncio.Semaphore(SPOOLED_BLOBS) for it in registries}
         self._unread = UnreadIndexes(reconciler, self._list_if_there)
+        self._layers = StoppedLayers(reconciler, spool, self._download)
 
     def __len__(self) -> int:
         return len(self._takes) + len(self._looks)
@@ -252,6 +255,10 @@ class ImageAdmitter:
                 contents[blob] = path
                 return await self._saver.save([Take(entry, registry.source)], contents)
 
+    async def _download(self, repository: Target, digest: bytes, path: Path) -> None:
+        registry, name = self._place(repository)
+        await registry.download(name, digest, path)
+
     def _compare(self, file: Target, blob: Blob) -> None:
         if blob.digest != file.digest:
             text = f"upstream sends other bytes for {file.release}"
@@ -334,6 +341,8 @@ class ImageAdmitter:
             case "indexes", _:
                 found = await self._unread.seek([it.digest for it in subjects if it.digest])
                 return msgspec.json.encode([*map(version_of, found)])
+            case _, [subject] if kind == UNPACKED and subject.digest:
+                return await self._layers.unpacked(subject.digest)
             case "contents", [subject] if subject.version:
                 return await self._contents(subject)
             case _:

@@ -32,7 +32,7 @@ from keelmirror.intake.imported_names import ImportedNames
 from keelmirror.intake.reconcile import notice_of
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
-from keelmirror.intake.web import Web, shown
+from keelmirror.intake.web import Trouble, Web, shown
 from keelmirror.intake.work import Flights, ProcessPool
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Project, Release, State
@@ -364,7 +364,11 @@ async def run_import(
 
 
 async def _names(registry: Registry) -> list[str]:
-    base, names = registry.base, await registry.names()
+    troubles: list[Trouble] = []
+    base, names = registry.base, await registry.names(troubles.append)
+    if troubles and not names:
+        way = "a login goes in KEEL_IMPORT_AUTHORIZATION, and a list of names in --names FILE"
+        raise KeelError(f"cannot list the projects of {shown(base)}: {troubles[0]}; {way}")
     if not names:
         raise UsageError(f"{shown(base)} does not list its projects: name them with --names FILE")
     if len(names) > MOST_PROJECTS:

@@ -21,6 +21,7 @@ from keelmirror.intake.examining import examine
 from keelmirror.intake.web import (
     Absent,
     Blocked,
+    Declined,
     Deferred,
     NotFound,
     Silent,
@@ -100,8 +101,11 @@ class Registry:
         """Whether it has a version that a look lacks. npm's cached page can be minutes behind."""
         return bool(await self.version(project, version))
 
-    async def names(self) -> list[str] | None:
-        """Its own list of its projects, if one could be read. Raises Silent."""
+    async def names(self, failed: Callable[[Trouble], object] = id) -> list[str] | None:
+        """Its own list of its projects, if one could be read. Raises Silent.
+
+        `failed` hears of the answers that do not show that it has no list.
+        """
         names = None
         for path in self.protocol.NAME_LISTS:
             try:
@@ -112,8 +116,10 @@ class Registry:
                     return names
             except Silent:
                 raise
-            except (Absent, Trouble, *MALFORMED):
+            except (Absent, Declined, *MALFORMED):
                 continue
+            except Trouble as trouble:
+                failed(trouble)
         return names
 
     async def version(self, project: str, version: str) -> IndexPage | None:

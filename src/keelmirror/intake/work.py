@@ -1,17 +1,15 @@
 """Ways to share out work: once for all who ask, in turns, and in other processes."""
 
 import asyncio
-import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from concurrent.futures import BrokenExecutor
 from contextlib import asynccontextmanager, suppress
 from itertools import count
-from multiprocessing import get_context
 from typing import Any, Generic, TypeVar
 
 from keelmirror.intake.activity import Activity
 from keelmirror.intake.web import Trouble
-from keelmirror.node.process import end_with_parent
+from keelmirror.node.process import process_pool
 
 T = TypeVar("T")
 
@@ -168,11 +166,7 @@ class ProcessPool:
     """Archives and large pages are read in other processes, so that they hold up nothing."""
 
     def __init__(self) -> None:
-        self._count = min(MAX_WORKERS, len(os.sched_getaffinity(0)))
-        self._pool = self._new_pool()
-
-    def _new_pool(self) -> ProcessPoolExecutor:
-        return ProcessPoolExecutor(self._count, get_context("spawn"), end_with_parent)
+        self._pool = process_pool(MAX_WORKERS)
 
     async def run(self, work: Callable[..., T], *arguments: object) -> T:
         pool = self._pool
@@ -180,7 +174,7 @@ class ProcessPool:
             return await asyncio.wrap_future(pool.submit(work, *arguments))
         except BrokenExecutor:
             if pool is self._pool:
-                self._pool = self._new_pool()
+                self._pool = process_pool(MAX_WORKERS)
             raise Trouble("a worker process has died") from None
 
     def close(self) -> None:

@@ -31,6 +31,7 @@ from keelmirror.node.chores import outlast_exhaustion
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.process import LOG_FORMAT
 from keelmirror.node.signed_catalog import SignedCatalog
+from keelmirror.node.starvation import StretchingLoop
 from keelmirror.node.tls import Loop
 from keelmirror.node.watchdog import START_SECONDS, WEDGED_SECONDS, watch_loop
 from keelmirror.wire.hints import Hint
@@ -215,4 +216,4 @@ if __name__ == "__main__":
     metrics.join(*map(int, sys.argv[1:]))
     gc.freeze()
     with suppress(asyncio.IncompleteReadError):
-        uvloop.run(_work(), loop_factory=Loop)
+        uvloop.run(_work(), loop_factory=StretchingLoop)

@@ -65,7 +65,11 @@ class Acceptor:
         found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
         for family, address in {(each[0], each[4]) for each in found}:
             listener = socket.create_server(
-                address, family=family, backlog=BACKLOG, reuse_port=shared
+                address,
+                family=family,
+                backlog=BACKLOG,
+                reuse_port=shared,
+                dualstack_ipv6=address[0] == "::",
             )
             listener.setblocking(False)
             # First bytes tell what a caller wants, and a crowd's must not all come in one turn.

@@ -93,7 +93,8 @@ class Coverage:
         if own and target.ruling(own).state is State.REVOKED:
             return
         if type(self._holder) is Project:
-            naming = self._naming.get(self._release_id(version), {})
+            naming = self._naming.get(self._release_id(version.partition("+")[0]), {})
+            naming = naming | self._naming.get(self._release_id(version), {})
             holds = (*naming.values(), *(it for it in self._others if it.owner not in naming))
             if series := target.series:
                 holds += tuple(self._naming.get(series.version or "", {}).values())

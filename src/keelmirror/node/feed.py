@@ -2,8 +2,10 @@
 
 import asyncio
 import math
+import os
 import shutil
 from collections.abc import Callable
+from concurrent.futures import Executor
 from functools import partial
 
 from aiohttp import web
@@ -14,6 +16,7 @@ from keelmirror.catalog.view import View
 from keelmirror.errors import BadAnswer
 from keelmirror.node.body_writer import BodyWriter
 from keelmirror.node.metrics import FOLLOWERS
+from keelmirror.node.process import process_pool
 from keelmirror.node.server import read_message, require_format, start_stream
 from keelmirror.node.signed_catalog import CatalogWriter, SignedCatalog
 from keelmirror.verify import beats
@@ -28,6 +31,9 @@ GAP = 0.1  # seconds between updates to one follower
 URGENT_GAP = 0.02  # after one that stops something, since more may follow
 STEP_BYTES = 256 << 10  # an update ends at the first kept beat past this
 MAX_COPIED_VERSIONS = 16  # each stays open for as long as its slowest reader takes
+# Beyond so many copies that wait only for this loop, an empty mirror had better ask elsewhere, or
+# later: each that has a copy is one more source. A restore or a backup is never turned away for it.
+MAX_BUSY_COPIES, UNLESS_BUSY = 2, "unless-busy"
 MAX_UPDATE_BYTES = 300 << 20
 TRICKLE = 128 << 10  # bytes a second, in the copy of a catalog
 
@@ -159,7 +165,8 @@ async def _advance(
 async def serve_catalog(signed_catalog: SignedCatalog, request: web.Request) -> web.StreamResponse:
     """Send every leaf of the newest version."""
     view, copied = signed_catalog.view(), signed_catalog.copied
-    if len({*copied, view.version}) > MAX_COPIED_VERSIONS:
+    is_busy = UNLESS_BUSY in request.query and signed_catalog.busy_copies >= MAX_BUSY_COPIES
+    if is_busy or len({*copied, view.version}) > MAX_COPIED_VERSIONS:
         raise web.HTTPServiceUnavailable(text="busy", headers={"Retry-After": "1"})
     copied.append(view.version)
     try:
@@ -171,7 +178,11 @@ async def serve_catalog(signed_catalog: SignedCatalog, request: web.Request) -> 
         await body_writer.send([frame(frames.DUMP, encode(Dump(view.record, view.mark, head)))])
         for part in bulk.parts(view):
             await body_writer.send([frame(frames.DELTA, encode(part))])
-            await asyncio.sleep(0)
+            signed_catalog.busy_copies += 1
+            try:
+                await asyncio.sleep(0)
+            finally:
+                signed_catalog.busy_copies -= 1
         body_writer.put([frame(frames.END)])
         return response
     finally:
@@ -248,7 +259,7 @@ async def load_catalog(
                     beat = _check(catalog_writer, dump, signed)
                     folder = catalog_writer.catalog.folder
                     loader = await catalog_writer.in_thread(
-                        partial(bulk.Loader, folder, dump.record)
+                        partial(bulk.Loader, folder, dump.record, _builders)
                     )
         if loader is None:
             raise BadAnswer("a catalog came empty")
@@ -261,6 +272,11 @@ async def load_catalog(
         raise
     shutil.rmtree(folder / DAMAGED, ignore_errors=True)
     return dump
+
+
+def _builders() -> Executor | None:
+    """Of a copy's rows. More would only wait for the one thread that writes them."""
+    return process_pool(3) if len(os.sched_getaffinity(0)) > 1 else None
 
 
 def _check(catalog_writer: CatalogWriter, dump: Dump, signed: bool) -> Beat | None:

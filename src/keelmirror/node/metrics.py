@@ -92,6 +92,9 @@ UNWRITTEN_SINCE = Metric("", "", gauge=True)  # when the oldest of those was not
 ACCEPTED = Metric("keel_connections_accepted", "Callers let in: with TLS, handshakes")
 DISPLACED = Metric("keel_connections_displaced", "Idle or slow connections closed to make room")
 CONNECTIONS = Metric("keel_connections", "Open connections", gauge=True)
+DOWNLOADS = Metric(
+    "keel_downloads", "Being answered, but for hedges, retries and guests", gauge=True
+)
 FOLLOWERS = Metric("keel_followers", "Open feeds of the catalog to other nodes", gauge=True)
 WATCHERS = Metric("keel_watchers", "Open streams of beats", gauge=True)
 MISSED = Metric("keel_blobs_missed", "Blobs that were not here when they were asked for")

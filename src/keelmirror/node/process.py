@@ -8,9 +8,12 @@ import resource
 import signal
 import threading
 from collections.abc import Callable, Coroutine
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import uvloop
+
+if TYPE_CHECKING:
+    from concurrent.futures import ProcessPoolExecutor
 
 LOG_FORMAT = "%(asctime)s %(levelname)s %(message)s"
 COLLECT_SECONDS = 10
@@ -34,6 +37,19 @@ def run_until_signal(
 
     gc.freeze()  # modules are never garbage, and searching them makes a full collection a pause
     uvloop.run(until_stopped(), loop_factory=loop)
+
+
+def process_pool(most: int) -> "ProcessPoolExecutor":
+    from concurrent.futures import ProcessPoolExecutor
+    from multiprocessing import get_context
+
+    count = min(most, len(os.sched_getaffinity(0)))
+    return ProcessPoolExecutor(count, get_context("spawn"), _start_worker)
+
+
+def _start_worker() -> None:
+    gc.set_threshold(100_000)  # its jobs make many small objects, and few cycles
+    end_with_parent()
 
 
 def end_with_parent() -> None:

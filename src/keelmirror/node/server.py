@@ -28,6 +28,7 @@ from keelmirror.node.open_answers import JUDGE_SECONDS, OpenAnswers
 from keelmirror.node.private_names import opened, secrets_of
 from keelmirror.node.process import run_until_signal
 from keelmirror.node.signed_catalog import SignedCatalog, crash_file
+from keelmirror.node.starvation import StretchingLoop
 from keelmirror.node.tls import Loop
 from keelmirror.node.watchdog import watch_loop
 from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
@@ -438,7 +439,9 @@ def sole_use(config: NodeConfig, refusal: str) -> Iterator[None]:
         yield
 
 
-def run_node(config: NodeConfig, main: Callable[[NodeConfig], Coroutine[Any, Any, None]]) -> None:
+def run_node(
+    config: NodeConfig, role: str, main: Callable[[NodeConfig], Coroutine[Any, Any, None]]
+) -> None:
     """Run a node until SIGTERM or SIGINT, as the only user of its data folder."""
 
     async def watched() -> None:
@@ -449,4 +452,5 @@ def run_node(config: NodeConfig, main: Callable[[NodeConfig], Coroutine[Any, Any
     with sole_use(config, refusal), ExitStack() as stack:
         faulthandler.enable(stack.enter_context(crash_file(config).open("a")), all_threads=False)
         stack.callback(faulthandler.disable)
-        run_until_signal(watched(), lambda: Loop(config.ca))
+        loop = StretchingLoop if role in ("mirror", "signer") else Loop
+        run_until_signal(watched(), lambda: loop(config.ca))

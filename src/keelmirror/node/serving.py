@@ -13,7 +13,7 @@ from collections.abc import (
     Mapping,
     Sequence,
 )
-from contextlib import aclosing, asynccontextmanager, suppress
+from contextlib import AbstractContextManager, aclosing, asynccontextmanager, nullcontext, suppress
 from functools import partial
 from hashlib import sha256
 from typing import Protocol
@@ -26,11 +26,12 @@ from keelmirror.node.body_writer import BodyWriter, BulkTurns, runs
 from keelmirror.node.connections import long_answer, reset
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.held_blobs import HELD, serve_held
-from keelmirror.node.metrics import MISSED, SENT_BYTES, SERVED
+from keelmirror.node.metrics import DOWNLOADS, MISSED, SENT_BYTES, SERVED
 from keelmirror.node.server import Handler, Server, read_message, start_stream
 from keelmirror.trust.tokens import Scope
 from keelmirror.verify.leaves import Blob
 from keelmirror.wire import frames, messages
+from keelmirror.wire.calls import LATE_PRIORITY
 from keelmirror.wire.frames import HEADER, INLINE_LIMIT, frame
 from keelmirror.wire.messages import Pull
 
@@ -41,12 +42,13 @@ HASH_SECONDS = 0.15  # how long a download waits for a large blob to be hashed b
 HASH_FIRST_BYTES = 16 << 20  # up to this it waits to the end, so that damage cuts no download
 MAX_AWAITING = 5000  # answers that wait for misses. Further ones leave theirs out
 MIN_WINDOW, MAX_WINDOW = 128 << 10, 32 << 20  # bytes of misses that one answer has asked for
+LOOSE_BYTES = 32 << 20  # and of all answers, while the disk is slow
 LARGE_FILES = 2  # descriptors that a large download opens
 END = frame(frames.END)
 
 
 Frames = Mapping[bytes, bytes | memoryview]  # whole BLOB frames, by digest
-# A digest that has been fetched, with its content only if the store could not take it.
+# A digest that has been fetched, with its content only if the store does not have it.
 Arrival = tuple[bytes, bytes | None]
 
 
@@ -70,6 +72,12 @@ def version_in(request: web.Request) -> int:
     return int(text) if (text := request.query.get("version", "")[:15]).isdecimal() else 0
 
 
+def counted_as_load(request: web.Request) -> AbstractContextManager[None]:
+    """Another region's machine stays long, since it waits for its window, and takes little."""
+    is_late = request.headers.get("Priority") == LATE_PRIORITY
+    return nullcontext() if is_late else DOWNLOADS.track_inprogress()
+
+
 class BlobService:
     def __init__(self, guarded: GuardedBlobStore, supply: Supply | None = None) -> None:
         self._guarded, self._supply = guarded, supply
@@ -77,6 +85,7 @@ class BlobService:
         self._turns, self._awaiting = BulkTurns(), 0
         self.runnable = 0  # batches that wait for their next turn
         self._storing = True  # whether the store took the last misses
+        self._asked = 0  # bytes of misses, by all answers
         self.on_get: Callable[[web.Request, bytes], None] = lambda request, digest: None
 
     def add_routes(
@@ -120,17 +129,24 @@ class BlobService:
         rest = deque(digests)
         MISSED.inc(len(rest))
         while rest and self._supply:
-            digests = self._take(rest, self._window())
-            while digests:
-                evicted: list[bytes] = []  # before a slow reader got to them
-                async with aclosing(self._supply.small(digests, direct)) as arrivals:
-                    async for arrived in arrivals:
-                        loose = {d: frame(frames.BLOB, it) for d, it in arrived if it is not None}
-                        found: Frames = {**self.local([d for d, _ in arrived]), **loose}
-                        evicted += [digest for digest, _ in arrived if digest not in found]
-                        self._storing = not loose
-                        yield found
-                digests = evicted if len(evicted) < len(digests) else []
+            digests, size = self._take(rest, self._window())
+            self._asked += size
+            try:
+                while digests:
+                    evicted: list[bytes] = []  # before a slow reader got to them
+                    async with aclosing(self._supply.small(digests, direct)) as arrivals:
+                        async for arrived in arrivals:
+                            found = self._frames_of(arrived)
+                            evicted += [digest for digest, _ in arrived if digest not in found]
+                            yield found
+                    digests = evicted if len(evicted) < len(digests) else []
+            finally:
+                self._asked -= size
+
+    def _frames_of(self, arrived: list[Arrival]) -> Frames:
+        loose = {d: frame(frames.BLOB, it) for d, it in arrived if it is not None}
+        self._storing = not loose
+        return self.local([digest for digest, it in arrived if it is None]) | loose
 
     def _window(self) -> int:
         """No more than the disk has room for, if every answer asks for as much."""
@@ -140,15 +156,16 @@ class BlobService:
                     self._awaiting + 1
                 )
                 return min(max(share, MIN_WINDOW), MAX_WINDOW)
-        return MIN_WINDOW
+        is_only_slow = self._guarded.disk_work.oldest() is not None
+        return max((LOOSE_BYTES - self._asked) // 8 * is_only_slow, MIN_WINDOW)
 
-    def _take(self, digests: deque[bytes], room: int) -> list[bytes]:
-        """The first few, up to some bytes."""
-        view, taken = self._signed_catalog.view(), []
-        while digests and room > 0:
+    def _take(self, digests: deque[bytes], room: int) -> tuple[list[bytes], int]:
+        """The first few, up to some bytes, and their size."""
+        view, taken, size = self._signed_catalog.view(), [], 0
+        while digests and size < room:
             taken.append(digest := digests.popleft())
-            room -= self._guarded.size(view, digest) or 0
-        return taken
+            size += self._guarded.size(view, digest) or 0
+        return taken, size
 
     async def send(
         self,
@@ -196,7 +213,8 @@ class BlobService:
 
     async def batch(self, request: web.Request) -> web.StreamResponse:
         pull = await read_message(request, Pull)
-        if pull.version > self._version():
+        is_behind = pull.version > self._version()
+        if is_behind and not all(map(self._signed_catalog.view().blob, pull.digests)):
             await self._signed_catalog.briefly(VERSION_SECONDS, version=pull.version)
         response = await start_stream(request)
         body_writer, version, lacking = BodyWriter(request, response), self._version(), []
@@ -243,7 +261,7 @@ class BlobService:
                 content = await self._content(digest, "direct" in query)
                 await self._send_part(request, response, digest, content[start:stop])
             else:
-                with long_answer(request, LARGE_FILES):
+                with long_answer(request, LARGE_FILES), counted_as_load(request):
                     self.on_get(request, digest)
                     await self._send_large(request, response, blob, start, stop)
         except (web.HTTPException, OSError):

@@ -49,6 +49,7 @@ class SignedCatalog:
         self.catalog = Catalog(catalog_folder(config))
         self.beat: Beat | None = None  # the newest; the catalog is at or past its version
         self.copied: list[int] = []  # the version of each whole copy that is being sent
+        self.busy_copies = 0  # of those, how many do not wait for their readers
         self.membership = Membership(config)
         self._roots = {1: Root(config.root.encode())}
         self._changed = asyncio.Event()

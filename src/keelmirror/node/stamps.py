@@ -69,8 +69,10 @@ class StampCollector:
             if is_stamp:
                 self._took[url] = time.monotonic() - began
             return answer
-        except NODE_FAILURES:
-            self._took.pop(url, None)
+        except NODE_FAILURES as error:
+            # A brief wait in vain does not undo what a full one has found.
+            if patience == MOST_PATIENCE or not isinstance(error, TimeoutError):
+                self._took.pop(url, None)
             return None
         finally:
             self._open[url] -= 1

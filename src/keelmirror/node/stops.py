@@ -353,6 +353,6 @@ class _Reader:
         await Coverage(leaf, held, scope, self.pace).measure(self._view)
         for it in held:
             it.source = leaf.source if type(leaf) is Project else ""
-            if it.hold.versions and not (it.hold.ranges or it.versions or it.files):
+            if it.hold.versions and not (it.hold.ranges or it.versions or it.files or it.admitted):
                 it.standing = "settled"
         return held

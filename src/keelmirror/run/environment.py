@@ -27,6 +27,7 @@ from keelmirror.toolchains.installers.installer import (
     spelled_once,
     spellings,
 )
+from keelmirror.toolchains.pypi.installers.embedded import proxy_for_pip
 from keelmirror.toolchains.scan.settings_files import configured
 
 OTHER = "other"  # beside the ecosystems' caches, for the programs that keel does not know
@@ -133,7 +134,8 @@ def without_keel(env: Mapping[str, str], access: AgentAccess) -> Changes:
 def _is_ours(value: str, env: Mapping[str, str], access: AgentAccess) -> bool:
     """Also if the agent of another home, or on another port, has set it."""
     folders = (f"/{launcher.FOLDER}/{it}" for it in ("caches/", "trust/"))
-    addresses = (access.url, env.get(PROXY), NO_HOST)
+    agents = access.url, env.get(PROXY, access.url)
+    addresses = (*agents, *map(proxy_for_pip, agents), NO_HOST)
     return value in addresses or (value.startswith("/") and any(it in value for it in folders))
 
 

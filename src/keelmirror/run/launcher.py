@@ -119,11 +119,14 @@ class Line:
 
     def say(self, message: dict[str, Any]) -> dict[str, Any]:
         """The agent's answer, which is empty if it has none."""
+        return self.hear() if self.tell(message) else {}
+
+    def tell(self, message: dict[str, Any]) -> bool:
         try:
             self._socket.sendall(encoded(message))
         except OSError:
-            return {}
-        return self.hear()
+            return False
+        return True
 
     def hear(self) -> dict[str, Any]:
         data = self._unread
@@ -152,10 +155,11 @@ class Conversation(Line):
         request: dict[str, Any],
         env: dict[str, str],
         start: Callable[[], None],
+        meanwhile: Callable[[], None] = lambda: None,
     ):
         request = {**request, "format": FORMAT, "cwd": os.getcwd(), "env": env}
         request["since"], request["installation"] = time.time(), installation()
-        self._request, self._env, self._hangs = request, env, False
+        self._request, self._env, self._hangs, self._meanwhile = request, env, False, meanwhile
         if not env.get(ISOLATED):
             request["place"], request["users"] = place(), os.readlink("/proc/self/ns/user")
         self.answer = self._reach(start)
@@ -227,7 +231,10 @@ class Conversation(Line):
         return answer
 
     def _open(self) -> dict[str, Any]:
-        return self.say(self._request) if not self._hangs and self.connect(self._env) else {}
+        if self._hangs or not (self.connect(self._env) and self.tell(self._request)):
+            return {}
+        self._meanwhile()
+        return self.hear()
 
     def keep_alive(self) -> None:
         """Start another agent if this one has died, unless it was told to stop. SIGIO says when."""
@@ -293,12 +300,18 @@ def run(
     is_gated = type(gate) is not launching.Ungated
     env.update({GATED: "1"}) if is_gated else env.pop(GATED, None)
     try:
-        agent = Conversation({"how": how, "argv": argv, "program": program}, env, start)
+        request = {"how": how, "argv": argv, "program": program}
+        agent = Conversation(request, env, start, gate.load)
         launch = agent.answer
         tell(launch.get("lines", []))
         tell([_WITHOUT_GATE] if not is_gated and COMMAND not in env else [])
         try:
             code = gate.run(launch["program"], launch["argv"], launch["env"], agent.keep_alive)
+        except launching.GateMissing:
+            if not launch.get("optional gate"):
+                raise
+            agent.close()
+            return run(argv, how, start, gated=False, program=program, variables=variables)
         except OSError as error:
             denied, lines = gate.conclude(126)
             cannot = [f"keel: cannot run {argv[0]!r}: {error.strerror}"]

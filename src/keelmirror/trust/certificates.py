@@ -104,7 +104,7 @@ def _address(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
-        return x509.DNSName(host)
+        return x509.DNSName(host.rstrip("."))  # as TLS names a host
 
 
 def _for_server(

@@ -1,7 +1,7 @@
 """Facts: proved answers that say "these files are allowed", rolled forward through records."""
 
 from collections.abc import Iterable, Sequence
-from itertools import islice
+from itertools import chain, islice
 
 import msgspec
 
@@ -60,7 +60,9 @@ class Facts:
         self._facts: dict[bytes, list[Leaf]] = dict(stored.facts)
         self._dropped = dict.fromkeys(stored.dropped)  # prefixes whose files are probably cached
         self._records = {record.hash: record for record in stored.records}
+        self._weight = sum(record.weight for record in self._records.values())
         self._head = b""
+        self._starts: set[bytes] | None = None  # of the facts' digests, until they change
         self._doubts: dict[bytes, set[bytes] | None] = {}
         self.unsaved = False
 
@@ -76,6 +78,7 @@ class Facts:
                 break
             linked.append((wanted, record))
             wanted = record.previous
+        self._weight += sum(record.weight for key, record in linked if key not in self._records)
         self._records.update(reversed(linked))
         if head.record == self._head and len(self._records) == known:
             return
@@ -83,12 +86,18 @@ class Facts:
         self.unsaved |= len(self._records) > known
         doubts = self.doubts_since(self._record)
         if doubts is not None and self._record != head.record:
-            if doubts:
+            if doubts and not doubts.isdisjoint(self._digest_starts()):
                 self._drop([key for key, leaves in self._facts.items() if _doubted(leaves, doubts)])
             self.version, self._record, self.unsaved = head.version, head.record, True
-        weight = sum(record.weight for record in self._records.values())
-        while weight > KEPT_RECORD_BYTES:
-            weight -= self._records.pop(next(iter(self._records))).weight
+        while self._weight > KEPT_RECORD_BYTES:
+            self._weight -= self._records.pop(next(iter(self._records))).weight
+
+    def _digest_starts(self) -> set[bytes]:
+        """Most revocations concern no fact, and a burst brings many beats."""
+        if self._starts is None:
+            leaves = chain.from_iterable(self._facts.values())
+            self._starts = {it.digest[:DOUBT_BYTES] for it in leaves if type(it) is Entry}
+        return self._starts
 
     def doubts_since(self, record: bytes) -> set[bytes] | None:
         """What was doubted between a version and the head. None unless records tie the two."""
@@ -133,10 +142,12 @@ class Facts:
             self._drop(list(self._facts))
             self.version, self._record = head.version, head.record
         self._facts.update(new)
+        self._starts = None
         self._drop(list(islice(self._facts, max(0, len(self._facts) - MAX_FACTS))))
         self.unsaved = True
 
     def _drop(self, prefixes: Iterable[bytes]) -> None:
+        self._starts = None
         for prefix in prefixes:
             del self._facts[prefix]
             self._dropped[prefix] = None

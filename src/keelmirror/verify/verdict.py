@@ -263,7 +263,11 @@ def covers(hold: Hold, version: str | None, versions: Versions | None) -> bool:
     assert versions
     if hold.versions and versions.release_id(version) in _release_ids(hold.versions, versions):
         return True
-    return any(_within(version, each, versions) for each in hold.ranges)
+    if any(_within(version, each, versions) for each in hold.ranges):
+        return True
+    # No feed knows of local builds, such as 1.0+cpu, which have their release's code.
+    release, is_local, _ = version.partition("+")
+    return bool(is_local) and hold.source is HoldSource.ADVISORY and covers(hold, release, versions)
 
 
 @lru_cache(4096)

@@ -55,7 +55,9 @@ class HttpError(BadAnswer):
     @classmethod
     def of(cls, status: int, body: bytes, retry_after: str) -> "HttpError":
         detail = body[:DETAIL_BYTES].decode(errors="replace").strip()
-        return cls(status, detail, int(retry_after[:3]) if retry_after.isdecimal() else 0)
+        # A date means little on a clock that nobody vouches for, and still asks for a pause.
+        seconds = float(retry_after) if retry_after.isdecimal() else float(bool(retry_after))
+        return cls(status, detail, seconds)
 
 
 def describe(error: BaseException) -> str:

@@ -3,7 +3,9 @@
 import select
 import socket
 import struct
-from contextlib import suppress
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -13,8 +15,10 @@ FAR_SECONDS = 0.008  # a round trip from which on a window takes longer to open 
 HANDSHAKE_SECONDS = 0.002  # about what one more connection costs each end
 PROXIED_FAR_SECONDS = 0.02  # by a coarse clock, and with the mirror's own delay in it
 _TCP_INFO = struct.Struct("44xI4xI12xI")  # ms since data was sent and received; the trip in µs
+_SO_TIMESTAMP, _TIME = 29, struct.Struct("ll")  # Linux's number, for which Python has no name
 
 CONNECTING: dict[str, list[socket.socket]] = {}  # by URL
+WIDTHS: dict[str, int] = {}  # how many have been begun
 ROUND_TRIPS: dict[str, float] = {}
 
 
@@ -34,39 +38,98 @@ def _tcp_info(sock: socket.socket) -> tuple[int, ...]:
 
 def connect(url: str, most: int) -> None:
     """One, and more if the mirror proves to be far and not busy. It blocks."""
+    with suppress(OSError, ValueError), ExitStack() as unused:
+        family, address = _address(url)
+
+        def begin() -> socket.socket:
+            sock = socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+            sock.connect_ex(address)
+            return sock
+
+        def begin_more() -> None:
+            """A mirror's kernel keeps the callers that are silent, so these cost it nothing."""
+            if not _round_trip_unless_taken(first):  # it is the network that takes so long
+                more.extend(begin() for _ in range(most - 1))
+
+        first, more = begin(), list[socket.socket]()
+        unused.callback(_close_all, more)
+        CONNECTING.setdefault(url, []).append(first)
+        WIDTHS[url] = 1
+        if most > 1 and (seconds := _distance_if_idle(family, address, first, begin_more)):
+            count = min(most, width(seconds))
+            CONNECTING[url] += [more.pop() if more else begin() for _ in range(count - 1)]
+            ROUND_TRIPS[url], WIDTHS[url] = seconds, count
+
+
+def _close_all(sockets: list[socket.socket]) -> None:
+    for sock in sockets:
+        sock.close()
+
+
+def is_far_and_idle(url: str) -> bool:
+    """It blocks."""
     with suppress(OSError, ValueError):
-        parts = urlsplit(url)
-        host, port = parts.hostname or "", parts.port or (443 if parts.scheme == "https" else 80)
-        family, *_, address = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)[0]
-
-        def begin(count: int) -> None:
-            for _ in range(count):
-                sock = socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-                sock.connect_ex(address)
-                CONNECTING.setdefault(url, []).append(sock)
-
-        begin(1)
-        if most > 1 and (seconds := _distance_if_idle(family, address)):
-            begin(min(most, width(seconds)) - 1)
+        if seconds := _distance_if_idle(*_address(url)):
             ROUND_TRIPS[url] = seconds
+            return True
+    ROUND_TRIPS.pop(url, None)  # a laptop moves
+    return False
 
 
-def _distance_if_idle(family: int, address: Any) -> float:
-    """A proxy nearby may accept for a mirror that is far, so the mirror's own hint counts."""
-    question = hints.question(bytes(hints.NONCE_BYTES))
-    with suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as sock:
-        sock.sendto(question, address)
-        (poll := select.poll()).register(sock, select.POLLIN)
-        if poll.poll(1000 * FAR_SECONDS):
+def _address(url: str) -> tuple[int, Any]:
+    parts = urlsplit(url)
+    host, port = parts.hostname or "", parts.port or (443 if parts.scheme == "https" else 80)
+    family, *_, address = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)[0]
+    return family, address
+
+
+def _round_trip_unless_taken(sock: socket.socket | None) -> float:
+    """0 while it has yet to connect."""
+    try:
+        return round_trip_of(sock) if sock else 0
+    except OSError:
+        return HANDSHAKE_SECONDS
+
+
+def _distance_if_idle(
+    family: int,
+    address: Any,
+    first: socket.socket | None = None,
+    if_silent: Callable[[], object] = int,
+) -> float:
+    """A proxy nearby may accept for a mirror that is far, so the mirror's own hint counts.
+
+    Datagrams may be blocked, so after a short silence it asks over a connection too.
+    """
+    question, poll = hints.question(bytes(hints.NONCE_BYTES)), select.poll()
+    with (
+        socket.socket(family, socket.SOCK_DGRAM) as datagrams,
+        socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as sock,
+    ):
+        with suppress(OSError):
+            datagrams.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
+            datagrams.sendto(question, address)
+            asked = time.time()
+            poll.register(datagrams, select.POLLIN)
+            if poll.poll(1000 * FAR_SECONDS):
+                return 0
+        sock.connect_ex(address)
+        if_silent()
+        poll.register(sock, select.POLLOUT)
+        while (ready := dict(poll.poll(1000))) == {sock.fileno(): select.POLLOUT}:
+            sock.sendall(question)
+            poll.register(sock, select.POLLIN)
+        if datagrams.fileno() in ready:
+            said, notes, *_ = datagrams.recvmsg(hints.SIZE, socket.CMSG_SPACE(_TIME.size))
+            seconds, microseconds = _TIME.unpack(notes[0][2]) if notes else (asked, 0)
+            through = min(seconds + microseconds / 1e6 - asked, 1)  # the clock may have been set
+            least = PROXIED_FAR_SECONDS
+        else:
+            said, (sent, received, _) = sock.recv(hints.SIZE), _tcp_info(sock)
+            through = (sent - received) / 2000  # a proxy takes one trip to connect, and one to ask
+            least = PROXIED_FAR_SECONDS / 2
+        if not (answer := hints.read(said)) or answer[1].busy:
             return 0
-    with socket.socket(family, socket.SOCK_STREAM) as sock:
-        sock.settimeout(1)
-        sock.connect(address)
-        sock.sendall(question)
-        if not (answer := hints.read(sock.recv(hints.SIZE))) or answer[1].busy:
-            return 0
-        sent, received, _ = _tcp_info(sock)
-        if (direct := round_trip_of(sock)) >= FAR_SECONDS:
+        if (direct := round_trip_of(sock) or _round_trip_unless_taken(first)) >= FAR_SECONDS:
             return direct
-        through = (sent - received) / 2000  # a proxy takes one trip to connect, and one to ask
-        return through if through >= PROXIED_FAR_SECONDS / 2 else 0
+        return through if through >= least else 0

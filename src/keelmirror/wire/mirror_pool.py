@@ -12,12 +12,16 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from keelmirror.wire.early import FAR_SECONDS, ROUND_TRIPS, round_trip_of
+from keelmirror.wire.early import FAR_SECONDS, ROUND_TRIPS, WIDTHS, round_trip_of
 from keelmirror.wire.pool import IS_LISTENER, Pool, PooledConnection, take_idle
 
 KEPT_SECONDS = 1.0  # a place in a queue, for a retry to take over
 TURN_SECONDS = 1.0  # for an open connection to come free, before a busy mirror is dialled again
 STALE_SECONDS = 3.0  # after which a new request does not count on a dial, unless that is queued
+FAR_IDLE_SECONDS = 60  # for the last idle connection to a far mirror, which itself waits for 75
+LOOK_SECONDS = 0.002
+
+_EARLY: dict[str, "MirrorPool"] = {}  # by CA, until the client's own pool takes its connections
 
 
 class _Line:
@@ -46,11 +50,13 @@ class MirrorPool(Pool):
         self._lines: dict[str, _Line] = defaultdict(_Line)
         self._round_trips: dict[str, float] = {}
         self._connected: dict[str, socket.socket] = {}
+        if early := _EARLY.pop(ca, None):
+            self._lines, self._idle = early._lines, early._idle
+            self._round_trips = early._round_trips
 
     def distance(self, url: str) -> float:
-        """The seconds of a round trip, or 0 if it is short or unknown."""
-        seconds = max(self._round_trips.get(url, 0), ROUND_TRIPS.get(url, 0))
-        return seconds if seconds >= FAR_SECONDS else 0
+        """The seconds of a round trip, or 0 if it is unknown."""
+        return max(self._round_trips.get(url, 0), ROUND_TRIPS.get(url, 0))
 
     def adopt(self, url: str, sock: socket.socket) -> None:
         """Go on with a socket that has just connected."""
@@ -67,6 +73,12 @@ class MirrorPool(Pool):
         while len(line.dials) < line.ahead:
             self._start(url, line)
         self._drop_spare(line)
+
+    def distrust(self, url: str) -> None:
+        """Give the next request a new connection: the idle ones and the dials may all be dead."""
+        for connection in self._idle.pop(url, ()):
+            connection.close()
+        self._start(url, self._lines[url])
 
     async def connect(self, url: str) -> PooledConnection:
         if IS_LISTENER.get():  # which never gives its connection back, and is let in last
@@ -134,6 +146,12 @@ class MirrorPool(Pool):
 
     def release(self, url: str, connection: PooledConnection) -> None:
         super().release(url, connection)
+        is_far = self.distance(url) >= FAR_SECONDS
+        if is_far and self._idle[url] == [connection] and connection.expiry:
+            connection.expiry.cancel()
+            connection.expiry = asyncio.get_running_loop().call_later(
+                FAR_IDLE_SECONDS, connection.close
+            )
         self._lines[url].wake()
 
     async def close(self) -> None:
@@ -144,3 +162,13 @@ class MirrorPool(Pool):
             dial.cancel()
         await asyncio.gather(*dials, return_exceptions=True)
         await super().close()
+
+
+async def shake_hands_early(ca: str) -> None:
+    """On the sockets that `early` begins, while the client's code loads, until cancelled."""
+    pool, begun = _EARLY.setdefault(ca, MirrorPool(ca, lambda _: False)), dict[str, int]()
+    while True:
+        for url, count in WIDTHS.copy().items() - begun.items():
+            pool.connect_ahead(url, count)
+            begun[url] = count
+        await asyncio.sleep(LOOK_SECONDS)

@@ -11,12 +11,19 @@ from contextlib import suppress
 from ipaddress import ip_address
 from typing import Any
 
+REMEMBERED = 4096
+PATIENCE = 0.05  # seconds for a look-up, where an earlier one has given an answer
+
+_last: dict[tuple[Any, ...], list[Any]] = {}
 _running: dict[tuple[Any, ...], Future[list[Any]]] = {}
 _lock = threading.Lock()
 
 
 async def resolve(host: Any, port: Any, **options: int) -> list[Any]:
-    """As the loop's `getaddrinfo`. Each name has at most one look-up, in a thread of its own."""
+    """As the loop's `getaddrinfo`. Each name has at most one look-up, in a thread of its own.
+
+    If that fails or is slow, the last answer serves. TLS tells whether it still leads to the host.
+    """
     with suppress(ValueError):
         return socket.getaddrinfo(str(ip_address(host)), port, **options)  # which asks nobody
     key = host, port, *options.items()
@@ -25,6 +32,8 @@ async def resolve(host: Any, port: Any, **options: int) -> list[Any]:
         try:
             try:
                 found = socket.getaddrinfo(host, port, **options)
+                if key in _last or len(_last) < REMEMBERED:
+                    _last[key] = found
             finally:
                 with _lock:
                     del _running[key]
@@ -39,4 +48,9 @@ async def resolve(host: Any, port: Any, **options: int) -> list[Any]:
             result.set_running_or_notify_cancel()  # so that no one waiter cancels it for the others
             threading.Thread(target=look_up, args=(result,), daemon=True).start()
             _running[key] = result
-    return list(await asyncio.wrap_future(result))
+    if key not in _last:
+        return list(await asyncio.wrap_future(result))
+    with suppress(OSError):
+        async with asyncio.timeout(PATIENCE):
+            await asyncio.wrap_future(result)
+    return list(_last[key])

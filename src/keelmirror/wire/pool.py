@@ -5,15 +5,17 @@ import socket
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import ExitStack, suppress
 from contextvars import ContextVar
+from functools import partial
 from typing import Any, cast
 
 import aiohappyeyeballs
 
 from keelmirror.errors import BadAnswer
-from keelmirror.wire import calls
+from keelmirror.wire import calls, proxies
+from keelmirror.wire.dials import Dials, note_connected
 from keelmirror.wire.early import CONNECTING
 from keelmirror.wire.names import resolve
 from keelmirror.wire.replies import Reply
@@ -147,34 +149,44 @@ def _discard(making: asyncio.Task[PooledConnection]) -> None:
 
 
 class Pool:
+    keeps_handshakes = True  # unless a new dial may take a better way
+
     def __init__(self, ca: str, *, dated: bool = True) -> None:
         """Unless it is `dated`, the caller judges each connection's `validity`."""
         self._ca, self._dated = ca, dated
         self._idle: dict[str, list[PooledConnection]] = defaultdict(list)
         self._freed: dict[str, asyncio.Future[None]] = {}  # by a request that has ended
+        self._dials: dict[str, Dials[PooledConnection]] = {}
+        self._is_proxied = False  # the last connection that could have gone either way
         calls.ignore_given_up_connections()
 
     async def connect(self, url: str) -> PooledConnection:
         """An overloaded mirror lets only some callers in. So a request that is kept waiting takes
         any connection that comes free, and one handshake sees a whole install through.
         """
-        if connection := take_idle(self._idle[url]):
-            return connection
-        making, connection = asyncio.create_task(self._dial(url)), None
+        while not (connection := take_idle(self._idle[url]) or await self._await_dial(url)):
+            pass
+        return connection
+
+    async def _await_dial(self, url: str) -> PooledConnection | None:
+        """None if another request has taken that connection."""
+        if url not in self._dials:
+            self._dials[url] = Dials(lambda: self._dial(url), partial(self._keep, url))
+        dial = self._dials[url].join()
         try:
-            await asyncio.wait([making], timeout=SLOW_DIAL_SECONDS)
-            while not making.done():
+            await asyncio.wait([dial.task], timeout=SLOW_DIAL_SECONDS)
+            while not dial.task.done():
                 if other := take_idle(self._idle[url]):
                     return other
-                freed = self._freed.setdefault(url, making.get_loop().create_future())
-                either: list[asyncio.Future[Any]] = [making, freed]
+                freed = self._freed.setdefault(url, dial.task.get_loop().create_future())
+                either: list[asyncio.Future[Any]] = [dial.task, freed]
                 await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
-            connection = making.result()
+            if dial.is_taken:
+                return None
+            connection, dial.is_taken = dial.task.result(), True
             return connection
         finally:
-            if not connection:
-                making.cancel()
-                making.add_done_callback(_discard)
+            self._dials[url].leave(dial)
 
     def _context(self) -> ssl.SSLContext:
         if IS_LISTENER.get():
@@ -184,19 +196,65 @@ class Pool:
         return (calls.tls_context if self._dated else calls.undated_context)(self._ca)
 
     async def _socket(self, url: str, host: str, port: int) -> socket.socket:
+        is_begun = bool(CONNECTING.get(url))
         if sock := await _begun_early(url):
             return sock
         found = await resolve(host, port, type=socket.SOCK_STREAM)
+        if is_begun:  # the first address has had its turn
+            found.append(found.pop(0))
         return await aiohappyeyeballs.start_connection(
             found, happy_eyeballs_delay=NEXT_ADDRESS_SECONDS
         )
 
     async def _dial(self, url: str) -> PooledConnection:
+        """Directly, and through the user's proxy too if that fails or is silent."""
+        address = calls.address(url)
+        if address.scheme != "https" or not (proxy := proxies.named_for(address.hostname or "")):
+            return await self._dial_by(url, self._socket)
+        settled, is_reached = asyncio.Event(), False
+
+        async def directly(url: str, host: str, port: int) -> socket.socket:
+            nonlocal is_reached
+            sock, is_reached = await self._socket(url, host, port), True
+            return sock
+
+        async def through_proxy(_: str, host: str, port: int) -> socket.socket:
+            if not self._is_proxied:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(NEXT_ADDRESS_SECONDS):
+                        await settled.wait()
+            if is_reached:  # a busy mirror keeps callers waiting before the handshake
+                raise asyncio.CancelledError
+            return await proxies.connect(proxy, host, port)
+
+        dials = [asyncio.create_task(self._dial_by(url, it)) for it in (directly, through_proxy)]
+        dials[0].add_done_callback(lambda _: settled.set())
+        left = set(dials)
+        try:
+            while left:  # only a handshake wins, since a proxy may answer for any host
+                done, left = await asyncio.wait(left, return_when=asyncio.FIRST_COMPLETED)
+                for dial in (it for it in done if not (it.cancelled() or it.exception())):
+                    self._is_proxied = dial is dials[1]
+                    dials.remove(dial)
+                    return dial.result()
+            raise ConnectionError(
+                "; ".join(str(it.exception()) for it in dials if not it.cancelled())
+            )
+        finally:
+            for dial in dials:
+                dial.cancel()
+                dial.add_done_callback(_discard)
+
+    async def _dial_by(
+        self, url: str, connect: Callable[[str, str, int], Awaitable[socket.socket]]
+    ) -> PooledConnection:
         loop, address = asyncio.get_running_loop(), calls.address(url)
         tls = self._context() if address.scheme == "https" else None
         host, port = address.hostname or "", address.port or (443 if tls else 80)
         try:
-            sock = await self._socket(url, host, port)
+            sock = await connect(url, host, port)
+            if tls and self.keeps_handshakes:
+                note_connected()
             name = host.rstrip(".") if tls else None
             made = await loop.create_connection(
                 PooledConnection, sock=sock, ssl=tls, server_hostname=name
@@ -217,14 +275,19 @@ class Pool:
         reply, connection.reply = connection.reply, None
         if reply and reply.complete and reply.reusable and not connection.unsent:
             connection.resume()
-            connection.expire_later()
-            self._idle[url] = [*(each for each in self._idle[url] if not each.closed), connection]
-            if freed := self._freed.pop(url, None):
-                freed.set_result(None)
+            self._keep(url, connection)
         else:
             connection.close()
 
+    def _keep(self, url: str, connection: PooledConnection) -> None:
+        connection.expire_later()
+        self._idle[url] = [*(each for each in self._idle[url] if not each.closed), connection]
+        if freed := self._freed.pop(url, None):
+            freed.set_result(None)
+
     async def close(self) -> None:
+        for dials in list(self._dials.values()):
+            await dials.close()
         for idle in self._idle.values():
             for connection in idle:
                 connection.close()

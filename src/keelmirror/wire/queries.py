@@ -13,6 +13,7 @@ QUERY = "/v1/query"  # UpstreamQuery; UpstreamReply. A mirror passes it to intak
 # Kinds of every ecosystem. JSON: the versions of those projects that the default upstream has.
 KNOWN_RELEASES = "known releases"  # it is asked only for names that it lists, or has supplied
 ASKED_RELEASES = "asked releases"  # it is asked for any that is not reserved
+UNPACKED = "unpacked"  # of images: a stopped layer's unpacked digest, or empty until it is known
 QUERY_SECONDS = 15.0  # for intake
 MAX_SUBJECTS = 20_000
 MAX_QUERY = 4 << 20

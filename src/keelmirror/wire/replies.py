@@ -95,6 +95,8 @@ class Reply:
         first, *lines = head.decode("latin-1").split("\r\n")
         if not (status := _STATUS.fullmatch(first)) or status[2] == "000":
             raise BadAnswer("an answer is not HTTP")
+        if status[2].startswith("1"):  # an interim answer, such as a load balancer's early hints
+            return
         fields = (line.partition(":") for line in lines)
         headers = self.headers = {name.lower(): value.strip() for name, _, value in fields}
         coding, length = headers.get("transfer-encoding"), headers.get("content-length")

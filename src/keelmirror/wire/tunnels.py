@@ -33,6 +33,8 @@ PART_BYTES = 256 << 10
 class _RediallingPool(Pool):
     """The kernel would try a link that has come back only after one, two or four seconds."""
 
+    keeps_handshakes = False
+
     async def _socket(self, url: str, host: str, port: int) -> socket.socket:
         dials: set[asyncio.Task[socket.socket]] = set()
         try:

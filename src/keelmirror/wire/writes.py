@@ -101,6 +101,13 @@ class Stop(Op, frozen=True):
     proposer: str = ""  # as in Hold. Only the leader sets it
 
 
+class LayerHold(Stop, frozen=True):
+    """Of a layer that the leader could not unpack, and intake has."""
+
+    action: Literal["hold"]
+    unpacked: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+
+
 class Tag(Op, frozen=True):
     ecosystem: str
     project: str
@@ -272,6 +279,7 @@ AnyOp = (
     | GiveBack
     | Reveal
     | Stop
+    | LayerHold
     | Tag
     | Notice
     | Set

@@ -4,6 +4,7 @@ import re
 from collections import deque
 from collections.abc import Iterable
 from enum import IntEnum
+from functools import lru_cache
 from typing import NamedTuple
 from urllib.parse import unquote, urlsplit
 
@@ -19,6 +20,7 @@ Host = tuple[str, int]
 Address = tuple[Host, str]
 
 
+@lru_cache(maxsize=256)
 def address_of(url: str) -> Address:
     """The same for all spellings of a URL. Its host is ("", 0) unless it is one of the web."""
     try:

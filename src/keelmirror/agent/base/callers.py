@@ -25,7 +25,9 @@ from keelmirror.toolchains.installers.installer import Installer, Invocation, ow
 _SHORT = ("-f", "-i")  # pip's options for sources, which mean other things to curl
 _RETRYING = ("--retry", "--retry-delay", "--retry-max-time")  # curl's
 _LONGEST_PAUSE = 600  # seconds, as curl has it
+_KEPT_SECONDS = 0.5
 _recent: deque[int] = deque(maxlen=8)
+_installer: "tuple[Process | None, float]" = None, 0.0  # the latest that has called, and until when
 
 
 class Process:
@@ -46,7 +48,7 @@ class Process:
             return state != b"Z" and started == self._started
         return False
 
-    @property
+    @cached_property
     def identity(self) -> str:
         """Unlike its id, no later process has it."""
         return f"{self.pid}-{int(self._started)}"
@@ -86,8 +88,11 @@ class Process:
     @cached_property
     def call(self) -> Invocation:
         program, cwd = ((self._folder / link).readlink() for link in ("exe", "cwd"))
-        call = call_of(self._words("cmdline"))
-        return call._replace(program=program, cwd=cwd, env=self.env)
+        return call_of(self.words)._replace(program=program, cwd=cwd, env=self.env)
+
+    @cached_property
+    def words(self) -> list[str]:
+        return self._words("cmdline")
 
     @property
     def installer(self) -> Installer | None:
@@ -128,10 +133,13 @@ class ProxyCaller:
 
     def __init__(self, peer: Address, own: Address, launches: Launches) -> None:
         self._ends, self._launches = (peer, own), launches
+        self.is_own_user = False  # once the server has admitted a request, and found so
         self.reuses = True  # whether the connection may carry another request
         self.wants_only_packages = True  # so what it reads and the catalog lacks is refused
+        self.embeds_installer = False  # only its request shows that a Python installer is asking
         self.only_as = ""  # the one ecosystem that answers, where its host is not known as a source
         self.pipes_code = False  # what it downloads is unpacked or run, with no file in between
+        self.awaits_server = False  # for the answer to a request that `direct` has left to it
         self.held_back = False  # whether the answer under way leaves out something that is held
 
     @cached_property
@@ -143,13 +151,18 @@ class ProxyCaller:
                     if _has_socket(pid, found.inode):
                         if pid not in _recent:
                             _recent.appendleft(pid)
-                        process, is_own = Process(pid), found.user == os.geteuid()
+                        process, is_own = _process_of(pid), found.user == os.geteuid()
                         return process if is_own or self._inherited(process) else None
         return None
 
-    @property
+    @cached_property
     def pids(self) -> frozenset[int]:
         return frozenset(it.pid for it in self.process.lineage) if self.process else frozenset()
+
+    @cached_property
+    def identities(self) -> frozenset[str]:
+        """Of its process and the ancestors."""
+        return frozenset(it.identity for it in (self.process.lineage if self.process else ()))
 
     @cached_property
     def env(self) -> dict[str, str]:
@@ -254,6 +267,17 @@ class ProxyCaller:
 
 
 CALLER: ContextVar[ProxyCaller | None] = ContextVar("caller", default=None)
+
+
+def _process_of(pid: int) -> Process:
+    """What was read of an installer is kept for a moment, since Yarn connects for each file."""
+    global _installer
+    new, now, (known, until) = Process(pid), time.monotonic(), _installer
+    if known and now < until and (known.identity, known.parent) == (new.identity, new.parent):
+        return known if known.words == new.words else new
+    with suppress(OSError):
+        _installer = (new, now + _KEPT_SECONDS) if new.installer else _installer
+    return new
 
 
 def _candidates() -> Iterator[int]:

@@ -11,7 +11,6 @@ import os
 import signal
 import socket
 import struct
-import sys
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -19,9 +18,10 @@ from hashlib import sha256
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from keelmirror.agent.base import ca
+from keelmirror.agent.base import ca, daemon
 from keelmirror.disk import locked, replace_file
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
+from keelmirror.home import DEFAULT_AGENT_PORT
 from keelmirror.run import launcher
 
 if TYPE_CHECKING:
@@ -29,7 +29,7 @@ if TYPE_CHECKING:
 
 FORMAT = 7  # of the state file and the /keel/ requests. An agent with another is replaced
 HOST = "127.0.0.1"
-DEFAULT_PORT = 7337
+DEFAULT_PORT = DEFAULT_AGENT_PORT
 PATIENCE = 60.0
 _STOP_PATIENCE = 10.0
 _AT_ONCE = 4  # connections, which an agent begins while it loads if a command waits for it
@@ -180,7 +180,7 @@ def ensure(config: "ClientConfig", home: Path, port: int | None = None) -> Agent
     """This home's agent with this configuration, started in the background if need be.
 
     Where something else has the port, the agent takes a free one. It may still be loading when
-    this returns: connections wait for it.
+    this returns: connections wait for it. It forks, so no other thread may be at work.
     """
     settings = encode_settings(config)
     agent = find(home)
@@ -277,33 +277,14 @@ def read_refusal(fields: dict[str, Any]) -> Refusal:
 def _start(
     folder: Folder, port: int, settings: bytes, connections: int = 0, dormant: bool = False
 ) -> Agent:
-    import subprocess
-
+    """With `connections`, a command waits for it."""
     home = folder.path.parent
     with listen(folder.last_port(port), or_any=True) as listener, folder.log.open("wb") as log:
-        arguments = [
-            home,
-            port,
-            listener.fileno(),
-            fingerprint(settings),
-            connections,
-            int(dormant),
-        ]
-        process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "keelmirror.agent", *map(str, arguments)],
-            stdin=subprocess.PIPE,
-            stdout=log,
-            stderr=log,
-            cwd="/",
-            env={**os.environ, launcher.TRIGGER: ""},  # or what it starts would wait for it
-            pass_fds=[listener.fileno()],
-            start_new_session=True,
-        )
-    assert process.stdin
-    with suppress(BrokenPipeError), process.stdin as pipe:
+        words = home, port, listener.fileno(), fingerprint(settings), connections, int(dormant)
+        pid, pipe = daemon.start([*map(str, words)], listener, log, in_place=connections > 0)
+    with suppress(BrokenPipeError), pipe:
         pipe.write(ca.kept(home) or ca.create())
-    _wait(lambda: process.poll() is not None or find(home) is not None, PATIENCE)
-    process.returncode = 0  # it is meant to outlive this object
+    _wait(lambda: daemon.has_ended(pid) or find(home) is not None, PATIENCE)
     if agent := find(home):
         return agent
     last_line = folder.log.read_text(errors="replace").strip().rpartition("\n")[2]

@@ -11,7 +11,7 @@ from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.leaves import Blob, Entry, State
 from keelmirror.wire.wants import MIN_AGE
 
-REMEMBERED = 2000
+REMEMBERED, _MOST_SENT = 2000, 20_000
 _SERVED = "served"
 _REQUIRED = re.compile(rb"(?mi)^Requires-Dist:[ \t]*+([^;\r\n]{1,200})")
 _MOST_REQUIRED = 500  # of one file
@@ -29,6 +29,7 @@ class Withheld:
         self._notes = OrderedDict()
         self._required = deque[tuple[Pids, bytes]](maxlen=REMEMBERED)
         self._unread = deque[tuple[Pids, Blob]](maxlen=REMEMBERED)
+        self._sent: dict[tuple[str, str, str], Pids] = {}  # each release's latest caller
 
     def refused(self, refusal: Refusal, pids: Pids = frozenset()) -> None:
         self._note((refusal.package, refusal.cause), refusal, pids)
@@ -60,8 +61,16 @@ class Withheld:
 
     def sent_whole(self, entry: Entry) -> None:
         """The caller may read the metadata in the file itself."""
-        if entry.metadata and (caller := CALLER.get()):
+        if not (caller := CALLER.get()):
+            return
+        if entry.metadata:
             self._unread.append((caller.pids, entry.metadata))
+        if len(self._sent) > _MOST_SENT:
+            self._sent.clear()
+        self._sent[_flat(Target.of(entry))] = caller.pids
+
+    def was_sent(self, release: Target, pid: int) -> bool:
+        return pid in self._sent.get(_flat(release), ())
 
     def unread_metadata(self, pid: int) -> set[Blob]:
         return {it for pids, it in self._unread if pid in pids}
@@ -110,3 +119,8 @@ class Withheld:
         self._notes.move_to_end((pids, key))
         if len(self._notes) > REMEMBERED:
             self._notes.popitem(last=False)
+
+
+def _flat(release: Target) -> tuple[str, str, str]:
+    """As in the names of Yarn's files, which do not show where a scope ends."""
+    return release.ecosystem, release.project.replace("/", "-"), release.version or ""

@@ -16,6 +16,7 @@ from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS, Pin, read_bytes
 from keelmirror.gate import marks
+from keelmirror.gate.table import built
 from keelmirror.toolchains.file_hashes import Contents, files_in, hash_of, zip_hashes
 from keelmirror.toolchains.opened import stated_by
 from keelmirror.toolchains.pypi.scan import holdings
@@ -100,14 +101,15 @@ def stamp_of(copy: str, *, with_edits: bool = False) -> bytes:
         facts += (status := os.stat(copy)).st_ino, status.st_ctime_ns
         status = os.stat(f"{copy}/{'RECORD' if copy.endswith('.dist-info') else 'package.json'}")
         facts += status.st_ino, status.st_mtime_ns, status.st_size
-        if top := _folder_to_install(copy):
+        if top := folder_to_install(copy):
             arrived = os.stat(top).st_ctime_ns
             facts += [arrived] * (top != copy)
-            facts += sorted(it for it in _changes_in(top) if it > arrived) if with_edits else ()
+            if with_edits and built.last_change(os.fsencode(top)) > arrived:
+                facts += sorted(it for it in _changes_in(top) if it > arrived)
     return hashlib.sha256(repr(facts).encode()).digest()[:8]
 
 
-def _folder_to_install(copy: str) -> str:
+def folder_to_install(copy: str) -> str:
     """What an installer copies into projects. Empty for a tool, which runs where it lies."""
     if copy.endswith(".dist-info"):
         return "" if _is_installed(copy) else os.path.dirname(copy)
@@ -167,7 +169,7 @@ def is_from(copy: str, archive: Contents, *, before_command: bool = False) -> bo
         return {*found.values()} <= {*archive.files.values()}
     if marks.is_in_modules(copy):
         is_noted = any(it.encode() in read_bytes(at) for at in _notes(copy) for it in archive.names)
-        if not is_noted or _folder_to_install(copy):
+        if not is_noted or folder_to_install(copy):
             return is_noted and not any(_edited(copy, archive.files))
         arrived = max(map(os.path.getctime, _notes(copy)))
         added = _added(copy, archive.files) if _is_restored(copy) else ()

@@ -29,7 +29,7 @@ from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.install.comparing import read_file
 from keelmirror.toolchains import file_hashes
 from keelmirror.toolchains.file_hashes import Contents
-from keelmirror.toolchains.pypi.installers.uv_links import LINKED
+from keelmirror.toolchains.installers.linked_cache import LINKED
 from keelmirror.toolchains.records import fingerprint, load_record, save_record
 from keelmirror.verify.leaves import Entry
 
@@ -77,8 +77,7 @@ class Restores:
                 cached += await asyncio.to_thread(list, copies.copies_in(f"{top}/{name}"))
                 names = {it.name for it in new}
                 used.update(it for it in cached if os.path.basename(it) in names)
-            # Only a uv that was started by its name has that one, and edits reach it.
-            cached = [it for it in cached if f"/{LINKED}/" not in it]
+            cached = [it for it in cached if not _is_linked(it)]
             with suppress(Refused):  # without fresh metadata, installed code goes on running
                 if cached and (copy := await self._foreign_in(name, True, cached, used)):
                     self.note_foreign(name, copy)
@@ -89,6 +88,16 @@ class Restores:
                     refusal = Refusal(copy, Cause.REVOKED, "unsafe", why, step)
                     refusals |= dict.fromkeys([*map(Path, cached), *new], refusal)
         return refusals
+
+    async def are_sound(self, used: Collection[str]) -> bool:
+        """For copies of npm packages that are about to be used."""
+        used = {it for it in used if not _is_linked(it)}
+        return not (used and await self._foreign_in("npm", True, used, used))
+
+    def note_downloaded(self, ecosystem: str, stamps: Collection[bytes]) -> None:
+        """No comparing is needed for what an installer has just made of what the agent sent it."""
+        self._recent.update(stamps)
+        self._stamps_in(self._caches.root / f"{ecosystem}.compared").update(stamps)
 
     def note_foreign(self, ecosystem: str, copy: str) -> None:
         """The gate has denied it, and its cache starts anew before the next command."""
@@ -132,12 +141,12 @@ class Restores:
             await self._discard_damaged(ecosystem, gated)
         denied = self._denied.pop(ecosystem, None) if gated else None
         while foreign := denied or await self._foreign_in(ecosystem, gated):
-            if f"/{LINKED}/" not in foreign:
+            if not _is_linked(foreign):
                 logging.warning("starting a cache anew, since keel did not bring %s", foreign)
                 return await self._caches.start_anew(ecosystem, gated)
             # As a rule it was edited through a link, which says nothing against the others.
-            wheel = Path(foreign).parent
-            await self._caches[ecosystem].change(partial(discard, self._caches.root, [wheel]))
+            gone = [Path(copies.folder_to_install(foreign) or foreign)]
+            await self._caches[ecosystem].change(partial(discard, self._caches.root, gone))
         if not gated:  # nothing tells of a tool's start
             await self.discard_edited_tools(ecosystem, gated)
         return None
@@ -309,6 +318,11 @@ class Restores:
                     ):
                         await asyncio.to_thread(compare_with, entry, content, as_recorded)
         return left
+
+
+def _is_linked(copy: str) -> bool:
+    """Only an installer that was started by its name has that cache, and edits reach it."""
+    return "".join(copy.rpartition("/run/caches/")[2].split("/")[2:3]).endswith(LINKED)
 
 
 def _is_recent(copy: str) -> bool:

@@ -129,8 +129,10 @@ class Judge:
         """Adds the listed versions that installed packages may be, which state an unlisted one."""
         pins = (pin for holding in holdings for pin in holding.pins)
         stated = list({it.release for it in pins if it.release and it.installed and not it.digests})
+        clear = self._current_clear()
         refusals = await self._client.verdicts(stated) if stated else []
         unlisted = [stated[it.position] for it in refusals if it.cause is Cause.UNLISTED]
+        clear.update(unlisted)  # or `stopped` would take three round trips to find the same
         wholes = [it.whole for it in unlisted]
         found = await self._client.lookup(wholes, from_upstream=from_upstream) if wholes else []
         others: dict[Target | None, set[Target]] = {}
@@ -180,10 +182,14 @@ class Judge:
             self._clear = set()
         self._clear_at = beat.record
 
-    async def _refusals(self, targets: set[Target]) -> dict[Target, Refusal]:
+    def _current_clear(self) -> set[Target]:
+        """A later version of the catalog has another set, so it may be added to after a wait."""
         if self._client.head:
             self._note_beat(self._client.head)
-        clear, asked = self._clear, list(targets - self._clear)
+        return self._clear
+
+    async def _refusals(self, targets: set[Target]) -> dict[Target, Refusal]:
+        asked = list(targets - (clear := self._current_clear()))
         verdicts = await self._client.verdicts(asked) if asked else []
         refusals = {asked[it.position]: it for it in verdicts if it.cause is Cause.REVOKED}
         refused = {it.position for it in verdicts}

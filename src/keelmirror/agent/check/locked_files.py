@@ -13,6 +13,7 @@ from urllib.parse import unquote
 
 from keelmirror.agent.base.control import DEFAULT_PORT, asked_port
 from keelmirror.client.client import Client
+from keelmirror.config import placeholder_origins
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import is_tag
 from keelmirror.ecosystems.manifest import decode_manifest
@@ -234,6 +235,7 @@ class LockedFiles:
         agents = (f"{name}:{port}" for name in ("127.0.0.1", "localhost") for port in ports)
         public = [f"{it}/" for it in ("", *agents, *ecosystem(kind).public_hosts)]
         public += (place for name, place in self._registries or () if name == kind)
+        public += map(_place, placeholder_origins(os.environ))  # for which the catalog stands in
         return all(
             any(place.startswith(it) or place == it[: it.index("/") + 1] for it in public)
             for place in map(_place, urls)

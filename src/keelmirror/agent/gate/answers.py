@@ -1,5 +1,6 @@
 """What the agent's answers to a gate share: the wording of a stop, and the command that asks."""
 
+import asyncio
 from contextlib import suppress
 from typing import Any
 
@@ -21,12 +22,22 @@ class Asker:
     def advised(self, holding: Holding, question: Message) -> Holding:
         """An npm package that is locked comes back until the lockfile is mended."""
         ours = {it.release for it in holding.pins if it.release and it.release.ecosystem == "npm"}
-        with suppress(OSError):
-            above = self._commands.above(Process(question["pid"])) if self._commands else ()
-            for lock in (lock for it in above if it.plan for lock in it.plan.locked):
-                if any(it.release in ours for it in lock.pins):
-                    return holding._replace(way_out=lock.way_out)
+        for lock in self.locked_above(question["pid"]):
+            if any(it.release in ours for it in lock.pins):
+                return holding._replace(way_out=lock.way_out)
         return holding
+
+    def locked_above(self, pid: int) -> list[Holding]:
+        with suppress(OSError):
+            above = self._commands.above(Process(pid)) if self._commands else ()
+            return [lock for it in above if it.plan for lock in it.plan.locked]
+        return []
+
+    async def before_scripts(self, question: Message) -> Message:
+        above = self._commands.above(Process(question["pid"])) if self._commands else []
+        if above and (plan := above[0].plan) and plan.before_scripts:
+            await asyncio.to_thread(plan.before_scripts)
+        return {"unchecked": False}
 
     def install_of(self, question: Message) -> int:
         """All that one command installs shares one answer of a mirror's."""

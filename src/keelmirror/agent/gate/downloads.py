@@ -25,6 +25,7 @@ from keelmirror.toolchains.golang.installers.settings import GoSettings
 from keelmirror.toolchains.golang.proxies import folders_among
 from keelmirror.toolchains.installers.installer import Invocation
 from keelmirror.toolchains.npm.scan.holdings import LOCKFILES
+from keelmirror.toolchains.pypi.installers.embedded import proxy_for_pip
 
 # Where unpacked downloads lie, by the program that takes them from there.
 _PLACES = re.compile(
@@ -47,11 +48,8 @@ def taker_of(place: Path) -> str:
 
 def has_proxy(env: Mapping[str, str], proxy: str) -> bool:
     """A tool such as tox passes on only the usual variables."""
-    return PROXY in env or proxy in (
-        env.get("https_proxy"),
-        env.get("HTTPS_PROXY"),
-        env.get("PIP_PROXY"),
-    )
+    usual = env.get("https_proxy"), env.get("HTTPS_PROXY")
+    return PROXY in env or proxy in usual or env.get("PIP_PROXY") == proxy_for_pip(proxy)
 
 
 def call_of_reader(pid: int, proxy: str) -> Invocation:

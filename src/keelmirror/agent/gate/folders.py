@@ -61,7 +61,9 @@ class FolderJudge:
             )
         except Refused as error:
             stopped, failure = self._verdicts.known_among(pins), error.refusals[0]
-        if failure:
+        if failure:  # an install that had ended before is installed code
+            judged = set(left.get("judged", ())) if left else set()
+            new = [it for it in new if str(it.holding.path) not in judged]
             start = outages.start_of_outage(self._verdicts.service.client, since)
             new += (
                 it for it in packages if it.installed and outages.is_laid_since(it.holding, start)

@@ -17,13 +17,17 @@ from keelmirror.agent.base.callers import Process
 from keelmirror.agent.base.control import Folder
 from keelmirror.agent.gate.answers import Asker, Message, told_stop
 from keelmirror.agent.gate.archives import ArchiveJudge
+from keelmirror.agent.gate.cached_packages import CacheJudge
 from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.ends import EndJudge
 from keelmirror.agent.gate.folders import FolderJudge
 from keelmirror.agent.gate.mount_views import sees_as
 from keelmirror.agent.gate.outputs import judge_written, note_built
+from keelmirror.agent.gate.own_copies import note_unpacked
 from keelmirror.agent.gate.starts import Start, is_installing
+from keelmirror.agent.gate.trees import TreeJudge
 from keelmirror.agent.gate.verdicts import Source, Verdicts
+from keelmirror.agent.gate.yarns_zips import judge_zips
 from keelmirror.agent.state.commands import Command, Commands
 from keelmirror.agent.state.guard import CacheWatcher
 from keelmirror.agent.state.service import Service
@@ -104,6 +108,9 @@ class GateServer:
             return {}
         if "installing" in question:
             return {"installing": [*filter(is_installing, question["installing"])]}
+        if "script" in question:
+            start = Start(question["script"], question["by"])
+            return {"needs launcher": await start.needs_launcher(None, has_launcher=False)}
         if "denied" in question:
             self._denied.append((time.time_ns(), question["denied"]))
             return {}
@@ -122,14 +129,23 @@ class GateServer:
             logging.exception("judging a file failed")
             return {"error": f"the agent could not judge it: {error!r}"}
         record = answer.get("record") or (head and head.record)  # the gate is told of what follows
-        return answer | {"record": None if answer["unchecked"] else record}
+        client = service.client  # without a fresh beat there is no deadline, and that word ends it
+        lasts = max(0.0, client.fresh_for(head if client.is_fresh(head) else client.head))
+        return answer | {"record": None if answer["unchecked"] else record, "lasts": lasts}
 
     def _judges_of(self, service: Source) -> _Judges:
         self._judges = {key: it for key, it in self._judges.items() if not key.is_closed}
         if service not in self._judges:
             vetting = DownloadVetting(verdicts := Verdicts(service))
             folders = FolderJudge(verdicts, vetting, self._asker)
+            trees = TreeJudge(verdicts, self._asker)
             self._judges[service] = {
+                "cache": CacheJudge(verdicts, self._asker).judge,
+                "unpacked": partial(note_unpacked, verdicts),
+                "zips": partial(judge_zips, verdicts, self._asker),
+                "before scripts": self._asker.before_scripts,
+                "tree": trees.judge_in_use,
+                "trees": trees.judge_left,
                 "folders": folders.judge,
                 "using": folders.vet,
                 "archive": ArchiveJudge(verdicts, vetting, self._asker).judge,
@@ -180,7 +196,8 @@ class GateServer:
         """An install may take all from a cache, so it needs fresh metadata to start."""
         install, line, pid = self._asker.install_of(question), question["starting"], question["by"]
         start, found = Start(line, pid), None
-        is_launched = question["launched"] and not start.builds and self._launches(start, pid)
+        has_launcher = question["launched"] and self._launches(start, pid)
+        is_launched = has_launcher and not start.builds
         catches_up = start.installs and not (is_launched or start.builds)
         try:
             is_delegate = b"\0publish\0" in line and self._verb_above(pid) == "publish"
@@ -211,6 +228,7 @@ class GateServer:
             "unchecked": False,
             "mark": verdicts.service.withheld.mark,
             "caught up": catches_up,
+            "needs launcher": await start.needs_launcher(found and found[0], has_launcher),
             "installs": start.installs,
             "install": described,
         }
@@ -237,6 +255,8 @@ class GateServer:
 def _paths_in(question: Message) -> Iterator[str]:
     """Those that the agent would read for its answer."""
     yield from (at for _, at in question.get("folders", ()))
+    yield from question.get("trees", ())
+    yield from (question[it] for it in ("tree", "cache", "zips") if it in question)
     yield from question.get("using", ())[1:]
     yield from (at for it in question.get("installs", ()) for at in it["folders"])
     yield from map(os.path.dirname, (*question.get("built", ()), *question.get("written", ())))

@@ -14,12 +14,13 @@ from keelmirror.agent.gate.mount_views import MountView
 from keelmirror.agent.gate.verdicts import Source, Verdicts
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.errors import Refusal, Refused
-from keelmirror.gate.marks import INSTALLED, LOST_VARIABLES
+from keelmirror.gate.marks import INSTALLED
 from keelmirror.run import exemptions
 from keelmirror.run.installers import PUBLIC_REGISTRIES
 from keelmirror.run.launcher import PROXY
 from keelmirror.run.sources import named_sources
 from keelmirror.toolchains.installers.installer import (
+    IN_FRONT,
     NO_HOST,
     Installer,
     Invocation,
@@ -85,6 +86,15 @@ class Start:
         if installer and proxy and self._is_seen and installer.may_download(call):
             await asyncio.to_thread(_require_proxy, installer, call, proxy)
 
+    async def needs_launcher(self, refusal: Refusal | None, has_launcher: bool) -> bool:
+        """One that was told to use no index, and names an address all the same, stays refused."""
+        if refusal:
+            return IN_FRONT in refusal.next_step and "--no-index" not in self.call.arguments
+        with suppress(*READ_ERRORS):  # which the installer will report in its own words
+            if self.installer and self.builds and not has_launcher and PROXY in self.call.env:
+                return await asyncio.to_thread(self.installer.needs_launcher, self.call)
+        return False
+
     async def refusal_to_build(
         self, verdicts: Verdicts, install: int, since: int
     ) -> tuple[Refusal, Holding] | None:
@@ -123,8 +133,8 @@ class Start:
 def _require_proxy(installer: Installer, call: Invocation, proxy: str) -> None:
     name = (installer.commands or [call.name])[0]
     if not has_proxy(call.env, proxy):
-        why = f"{LOST_VARIABLES}, so it would download past the catalog"
-        step = "pass on KEEL_HOME and KEEL_CONFIG, and put `keel run --` right in front of it"
+        why = "it has lost keel's variables, so it would download past the catalog"
+        step = f"pass on KEEL_HOME and KEEL_CONFIG, and {IN_FRONT}"
         raise unsafe(f"this {name}", why, step)
     agents = {authority(it) for it in (proxy, call.env.get(PROXY)) if it}
     if not isinstance(installer, NeedsProxy):

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Iterable, Sequence
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import Protocol, TypeVar
@@ -15,6 +15,7 @@ from keelmirror.client.client import Client
 from keelmirror.client.freshness import installs
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.install.known_stops import known_stops
 
@@ -90,6 +91,13 @@ class Verdicts:
                 return await self._patiently(work, False)
         return []
 
+    async def unlisted_among(self, releases: Iterable[Target | None]) -> set[Target | None]:
+        """Those that the catalog does not allow, for any reason. Raises as `on` does."""
+        asked = [it for it in releases if it]
+        with installs.part_of(installs.NO_INSTALL):
+            refusals = await self._patiently(self._client.verdicts(asked), False) if asked else []
+        return {None, *(asked[it.position] for it in refusals)}
+
     async def require_fresh(self, install: int) -> None:
         try:
             with installs.part_of(install):
@@ -156,8 +164,11 @@ class Verdicts:
             # A holding each, since an installed package may be judged as other versions too.
             holdings = [Holding(Path(str(at)), (pin,)) for at, pin in enumerate(new)]
             judge = self.service.judge
-            listed = await judge.with_listed_versions(holdings, from_upstream=False)
-            stopped = await judge.stopped(listed, every_digest=False)
+            listed, stopped = await asyncio.gather(
+                judge.with_listed_versions(holdings, from_upstream=False),
+                judge.stopped(holdings, every_digest=False),
+            )
+            stopped += await judge.stopped([it for it in listed if it.pins[1:]], every_digest=False)
             refusals = {new[int(it.holding.path.name)]: it.refusal for it in stopped}
             found.update(dict.fromkeys(new) | refusals)
             self._known.note(new, refusals)

@@ -13,7 +13,7 @@ from yarl import URL
 
 from keelmirror.agent.base.callers import ProxyCaller
 from keelmirror.agent.base.certificates import trusted_by
-from keelmirror.agent.base.socks import Connector
+from keelmirror.agent.base.connector import Connector
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import MALFORMED, MAX_PAGE_BYTES, IndexPage

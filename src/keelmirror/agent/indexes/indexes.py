@@ -29,10 +29,12 @@ from keelmirror.agent.indexes.moves import is_at_default
 from keelmirror.agent.indexes.namesakes import Comparisons, RequireCopy
 from keelmirror.agent.indexes.placeholders import is_at_placeholder
 from keelmirror.agent.indexes.running_installers import RunningInstallers
+from keelmirror.agent.indexes.stated_names import StatedNames
 from keelmirror.client.client import Client
-from keelmirror.client.upstream import REVALIDATED_AT_ONCE
+from keelmirror.client.upstream import REVALIDATE_SECONDS, REVALIDATED_AT_ONCE
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import Listing
+from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import (
     AddressedUpstream,
@@ -71,11 +73,14 @@ class _Answer(NamedTuple):
 
 
 class Indexes:
-    def __init__(self, client: Client, listings: Listings, withheld: Withheld, home: Path) -> None:
+    def __init__(
+        self, client: Client, listings: Listings, withheld: Withheld, home: Path, names: StatedNames
+    ) -> None:
         self._client, self._listings, self._withheld = client, listings, withheld
-        self._comparisons = Comparisons(home / "agent/asked")
+        self._comparisons, self._names = Comparisons(home / "agent/asked", names), names
         self._installers = RunningInstallers()
         self._batches: dict[Target, tuple[float, _Batch]] = {}  # and when each began
+        self._last_batch: _Batch | None = None
 
     def learn(
         self, process: Process, plan: Plan, end: Callable[[Refused], None], skips_indexes: bool
@@ -83,12 +88,23 @@ class Indexes:
         """Note an installer's lockfiles, and how to end it."""
         self._installers.add(process, plan, end, skips_indexes)
 
+    def learn_embedded(self, process: Process, end: Callable[[Refused], None]) -> None:
+        """Its program has other work, and so is ended only if it could take a namesake unasked."""
+        if not any(it.process.pid == process.pid for it in self._installers.calling()):
+            self._installers.add(process, Plan(), end, skips_indexes=False)
+
+    def pin_of(self, file: Target) -> Pin | None:
+        """Where the caller's lockfile has this release with a hash."""
+        pins = self._installers.pins(file.whole)
+        return next((it for it in pins if it.release and it.release.version == file.version), None)
+
     def before_installer(self) -> None:
         if not self._installers.any_alive():  # a build's daemon must not keep its refusals
             self._comparisons.forget_refusals()
 
-    def _pass_over_if_optional(self, url: str, error: Exception) -> None:
-        if any(is_below(address_of(f"{url}/"), it) for it in self._installers.plan().optional):
+    def _pass_over_if_optional(self, url: str, project: Target, error: Exception) -> None:
+        optional = (is_below(address_of(f"{url}/"), it) for it in self._installers.plan().optional)
+        if any(optional) or self._names.leave_out(url, project):
             raise NotAtIndex(f"{url} is passed over, since {error}") from None
 
     def revalidate_ahead(self, projects: Sequence[Target]) -> None:
@@ -97,27 +113,33 @@ class Indexes:
         async def revalidate(
             batch: Sequence[Target], after: _Batch | None
         ) -> dict[Target, Refusal]:
-            if after:
-                await after
+            if after:  # intake looks at only so many at once
+                await asyncio.wait([after])
+            undecided = {}
             with suppress(KeelError):
-                return await self._client.upstream.revalidate(batch)
-            return {}
+                undecided = await self._client.upstream.revalidate(batch)
+            for project in batch:
+                self._listings.ahead.forget(project)
+            with suppress(KeelError):
+                await self._listings.lookup(batch)
+            return undecided
 
         if len(self._batches) > REMEMBERED:
             self._batches.clear()
-        task = None
         for at in range(0, len(projects), REVALIDATED_AT_ONCE):
-            task = asyncio.create_task(
-                revalidate(batch := projects[at:][:REVALIDATED_AT_ONCE], task)
-            )
+            batch = projects[at:][:REVALIDATED_AT_ONCE]
+            task = self._last_batch = asyncio.create_task(revalidate(batch, self._last_batch))
             self._batches |= dict.fromkeys(batch, (time.monotonic(), task))
 
     async def _revalidate(self, leaf: Project, source: str) -> Refusal | None:
         began, batch = self._batches.get(project := Target.of(leaf), (0.0, None))
         starts = [it.began for it in self._installers.calling()] if batch else []
         if batch and starts and max(starts) <= began and source in ("", leaf.source):
-            undecided = await asyncio.shield(batch)
-            return None if source else undecided.get(project)
+            if not batch.done():  # it may be far back in a slow queue
+                await asyncio.wait([batch], timeout=REVALIDATE_SECONDS)
+            if batch.done():
+                return None if source else batch.result().get(project)
+        self._listings.ahead.forget(project)
         if source == AT_DEFAULT:
             return await self._client.upstream.objection_at_default(leaf)
         return (await self._client.upstream.revalidate([project], source)).get(project)
@@ -167,7 +189,7 @@ class Indexes:
             raise
         except HostFailed as error:
             outcome = None
-            self._pass_over_if_optional(address, error)
+            self._pass_over_if_optional(address, project, error)
             if error.hides_names:
                 outcome = unsafe(str(project), f"{why} {error}", _WHEN_DOWN)
             raise
@@ -358,12 +380,15 @@ class Indexes:
             raise
         except Unreachable as error:
             outcome = unread(error)
-            if needed:
+            if needed and not self._names.are_known(address):  # then each project is told
                 self._installers.end_skipping(outcome)
             raise outcome from None
         finally:
             refusals = outcome.refusals if outcome and may_be_source else ()
             self._comparisons.keep(every, address, refusals)
+            is_embedded = (caller := CALLER.get()) and caller.embeds_installer
+            if refusals and is_embedded and self._comparisons.has_listings(address):
+                self._installers.end(Refused(refusals))
         if not page:
             raise NotAtIndex(f"there is no page at {address}")
         return page
@@ -418,7 +443,7 @@ class Indexes:
         except Deferred:
             return _Answer(None)
         except Unreachable as error:
-            self._pass_over_if_optional(index, error)
+            self._pass_over_if_optional(index, project, error)
             why = f"{index} may have a project of its own by that name, and {error}"
             step = _WHEN_DOWN + (f", or {step}" if source is None else "")
             raise unsafe(str(project), why, step) from None
@@ -455,11 +480,18 @@ class Indexes:
         if self._installers.is_locked(file):
             await self._require_locked_bytes(file, address)
             return
+        if kind.names_by_registry and not guessed and await self._was_offered(file):
+            return  # with the catalog's checksum, which Cargo checks
         # Only where addresses follow from names does an installer try the next repository.
         passed_over = isinstance(protocol, AddressedUpstream)
         with self._lasting(file.whole, address) if passed_over else nullcontext():
             if await self._may_differ(file, address, protocol) or guessed:
                 await self._compare_file(file, url, headers, protocol, guessed)
+
+    async def _was_offered(self, file: Target) -> bool:
+        """Whether it is admitted, and the caller has had only the catalog's listing of it."""
+        listed = self._comparisons.listed(file.whole)
+        return bool(listed) and not any(listed.values()) and not await self._client.verdicts([file])
 
     async def _require_locked_bytes(self, file: Target, address: str) -> None:
         """Its installer would reject other bytes too, but only once they had been admitted."""
@@ -510,7 +542,7 @@ class Indexes:
         except Deferred:
             theirs = ours.hex()
         except Unreachable as error:
-            self._pass_over_if_optional(address, error)
+            self._pass_over_if_optional(address, file, error)
             why = f"{address} may be another file of that name, and {error}"
             raise unsafe(str(file), why, f"{_WHEN_DOWN}, or {step}") from None
         if theirs is None:

@@ -14,6 +14,7 @@ from keelmirror.agent.base.addresses import Address, Addresses, Given, address_o
 from keelmirror.agent.base.withheld import Withheld
 from keelmirror.agent.indexes.attachments import attachments
 from keelmirror.agent.indexes.comparison import known_of
+from keelmirror.agent.indexes.proved_ahead import CATCHING_UP, ProvedAhead
 from keelmirror.client.client import Client
 from keelmirror.client.freshness.refusals import is_too_young, refusal_of, unconfirmed
 from keelmirror.client.lost import refusal_of_lost_listing
@@ -64,6 +65,7 @@ class Listings:
         self._cost = 0
         self._proved: dict[Target, list[Leaf]] = {}
         self._proved_at, self._proved_leaves = b"", 0
+        self.ahead = ProvedAhead(client)
         self._coming: dict[Target, asyncio.Event] = {}
         self._catching_up, self._caught_up = asyncio.Lock(), 0.0
 
@@ -97,19 +99,28 @@ class Listings:
     ) -> list[list[Leaf]]:
         """Proved once for each version of the catalog, since installers ask one at a time."""
         client = self._client
-        before = (await client.refresh()).record
-        if all(map(self.has, projects)):
-            return [self._proved[project] for project in projects]
-        found = await client.lookup(projects, unless_young=unless_young)
-        if client.head and client.head.record == before:
-            if before != self._proved_at or self._proved_leaves * _LEAF_BYTES > CACHE_BYTES:
-                self._proved, self._proved_at, self._proved_leaves = {}, before, 0
-            # An empty answer is not kept: asking again is how a lagging mirror is found out.
-            self._proved |= {
-                it: leaves for it, leaves in zip(projects, found, strict=True) if _is_whole(leaves)
-            }
-            self._proved_leaves += sum(map(len, found))
+        if catching_up := CATCHING_UP.get():
+            await asyncio.shield(catching_up)
+        before = await client.refresh()
+        known = [self._proved[it] if self.has(it) else self.ahead.get(it) for it in projects]
+        is_new = len(found := [it for it in known if it]) < len(projects)
+        if is_new:
+            found = await client.lookup(projects, unless_young=unless_young)
+        # An empty answer is not kept: asking again is how a lagging mirror is found out.
+        whole = (pair for pair in zip(projects, found, strict=True) if _is_whole(pair[1]))
+        if catching_up or is_new:
+            proved = {it: leaves for it, leaves in whole if is_new or self.has(it)}
+            if catching_up:
+                self.ahead.keep(proved, before)
+            if is_new and client.head and client.head.record == before.record:
+                self._keep_proved(proved, before.record)
         return found
+
+    def _keep_proved(self, proved: dict[Target, list[Leaf]], record: bytes) -> None:
+        if record != self._proved_at or self._proved_leaves * _LEAF_BYTES > CACHE_BYTES:
+            self._proved, self._proved_at, self._proved_leaves = {}, record, 0
+        self._proved |= proved
+        self._proved_leaves += sum(map(len, proved.values()))
 
     async def leaves(self, project: Target) -> list[Leaf]:
         """All that the catalog says of a project. Refused if that is nothing."""
@@ -143,7 +154,7 @@ class Listings:
 
         async def prove() -> list[Leaf]:
             await self._client.refresh()
-            if target.filename and not self.has(target.whole):
+            if target.filename and not (self.has(target.whole) or self.ahead.get(target.whole)):
                 return (await self._client.lookup([target]))[0]
             return await self.leaves(target.whole)
 
@@ -155,6 +166,7 @@ class Listings:
                     done, _ = await asyncio.wait([task], timeout=_RECHECK_SECONDS)
                     if done and not isinstance(task.exception(), Refused):
                         return task.result()
+                    self.ahead.forget(target.whole)
                     leaves = await prove()
                     if not target.filename:
                         files = {it for it in leaves if type(it) is Entry}

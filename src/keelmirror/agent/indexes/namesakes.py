@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from keelmirror.agent.base.callers import CALLER, Process
 from keelmirror.agent.indexes.index_notes import IndexNotes, Note
+from keelmirror.agent.indexes.stated_names import StatedNames
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refusal
 from keelmirror.toolchains.installers.installer import unsafe
@@ -41,8 +42,8 @@ async def _uncompared(project: Target, address: str) -> None:
 
 
 class Comparisons:
-    def __init__(self, notes: Path) -> None:
-        self._notes = IndexNotes(notes)
+    def __init__(self, notes: Path, names: StatedNames) -> None:
+        self._notes, self._names = IndexNotes(notes), names
         self._refused: OrderedDict[_Key, dict[str, Sequence[Refusal]]] = OrderedDict()  # by address
         self._under_way: dict[_Key, list[asyncio.Event]] = {}
         self._askers: dict[str, _Asker] = {}
@@ -141,11 +142,17 @@ class Comparisons:
         if not self._refused:
             return {}
         of_all = self._refused.get(_key(Target(project.ecosystem)), {})
+        of_all = {at: it for at, it in of_all.items() if not self._names.leave_out(at, project)}
         return self._refused.get(_key(project), {}) | of_all
 
     def listed(self, project: Target) -> dict[str, RequireCopy | None]:
         """The addresses that have offered the calling process files of a project."""
         return asker.listed.setdefault(project, {}) if (asker := self._asker()) else {}
+
+    def has_listings(self, page: str) -> bool:
+        """Whether the calling process was offered files of a project that a page may have too."""
+        listed = asker.listed.items() if (asker := self._asker()) else ()
+        return any(at and not self._names.leave_out(page, it) for it, at in listed)
 
     def add_listed(self, project: Target, address: str, require_copy: RequireCopy | None) -> None:
         if (asker := self._asker()) and (require_copy or address not in self.listed(project)):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from keelmirror.agent.base.callers import CALLER, Process
 from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.upstream import integrity_hashes
 from keelmirror.errors import Refused
 from keelmirror.toolchains.installers.installer import Plan
 from keelmirror.verify.leaves import Entry, Leaf
@@ -24,6 +25,15 @@ class RunningInstaller(NamedTuple):
     skips_indexes: bool
     compared: set[tuple[str, bytes]]  # addresses at which it has met the catalog's bytes
     listed: set[Target]  # projects of which some index has given it a listing
+
+
+def _is_among(pin: Pin, entries: list[Entry]) -> bool:
+    """By its digest, or by the start of the hash that upstream has stated."""
+    stated = tuple(f"{name}:{text}" for name, text in integrity_hashes(pin.integrity).items())
+    return any(
+        it.digest in pin.digests or (it.origin and any(own.startswith(it.origin) for own in stated))
+        for it in entries
+    )
 
 
 class RunningInstallers:
@@ -50,8 +60,8 @@ class RunningInstallers:
         )
 
     def calling(self) -> list[RunningInstaller]:
-        pids = caller.pids if self._installers and (caller := CALLER.get()) else ()
-        return [it for it in self._installers if it.process.pid in pids and it.process.alive]
+        above = caller.identities if self._installers and (caller := CALLER.get()) else ()
+        return [it for it in self._installers if it.process.identity in above]
 
     def pins(self, project: Target) -> list[Pin]:
         return [pin for it in self.calling() for pin in it.hashed.get(project, ())]
@@ -62,10 +72,10 @@ class RunningInstallers:
 
     def is_settled(self, project: Target, leaves: list[Leaf]) -> bool:
         """Whether the caller needs nothing of a project but locked files that are listed."""
-        settled = (it for it in self.calling() if it.plan.settled)
+        settled = (it for it in self.calling()[-1:] if it.plan.settled)
         pins = [pin for it in settled for pin in it.hashed.get(project, ())]
-        listed = {it.digest for it in leaves if type(it) is Entry} if pins else set()
-        return bool(pins) and not any(listed.isdisjoint(it.digests) for it in pins)
+        entries = [it for it in leaves if type(it) is Entry] if pins else []
+        return bool(pins) and all(_is_among(it, entries) for it in pins)
 
     def is_locked(self, file: Target) -> bool:
         locked = (pin.release.release for pin in self.pins(file.whole) if pin.release)

@@ -15,7 +15,9 @@ from keelmirror.errors import KeelError, Refused, UsageError
 from keelmirror.install import messages, pipeline
 from keelmirror.install.locks import TreeLocks
 from keelmirror.install.planning import request_of
+from keelmirror.install.relay import Relay
 from keelmirror.install.store.package import StoreChanged
+from keelmirror.install.threads import in_thread
 from keelmirror.install.trees.layout import InstallRequest
 
 Message = dict[str, Any]
@@ -35,13 +37,21 @@ async def serve_install(
         def show(*figures: int) -> None:
             say({"progress": figures})
 
-    heard, beating = asyncio.ensure_future(hear()), asyncio.create_task(_keep_beating(say))
+    relay = Relay(lambda order: say({"progress": (), "order": order}))
+
+    async def listen() -> None:
+        while answer := (await hear()).get("answer"):
+            relay.hear(answer)
+
+    heard, beating = asyncio.create_task(listen()), asyncio.create_task(_keep_beating(say))
     try:
         wanted = request_of(options, request["cwd"], request["env"], service.home)
+        wanted = wanted._replace(expect_commands=lambda *it: say({"progress": (), "expected": it}))
+        wanted = wanted._replace(relay=relay if options.get("runs_builds") else None)
         work = asyncio.create_task(_install(service, wanted, locks, show))
         heard.add_done_callback(lambda _: work.cancel())
         installed = await work
-        await pipeline.in_thread(messages.finish_unless_commands, installed)
+        await in_thread(messages.finish_unless_commands, installed)
         beating.cancel()
         report = messages.report_of(installed, wanted, options)
         if not (report["commands"] or report["leftovers"]):

@@ -37,6 +37,7 @@ from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError, er
 from keelmirror.gate.below import NO_GATE
 from keelmirror.run import environment, exemptions, gate_shims, launcher, trigger
 from keelmirror.run.installers import (
+    INSTALLERS,
     installer_in,
 )
 from keelmirror.run.launcher import COMMAND
@@ -52,6 +53,8 @@ from keelmirror.wire import identity
 
 _MAX_MESSAGE = 32 << 20
 _SETUP_PATIENCE = 0.5  # a shell must open without a network
+_ASKING_SECONDS = 0.002  # by when a question to a mirror has left
+_SHORT_COMMAND_SECONDS = 0.5  # in which loading the HTTP server would only slow the gate's answers
 _SETTINGS = ("KEEL_CONFIG", MACHINE, *PASSED_ON)
 _GATE_REQUIRED = Refusal(
     "the command",
@@ -88,15 +91,15 @@ class LaunchServer:
         def say(message: Message) -> None:
             writer.write(launcher.encoded(message))
             if fields.get("how") != "install":  # which needs no HTTP server loaded
-                self.preparer.idle.set()
+                pause = 0 if command and command.installer else _SHORT_COMMAND_SECONDS
+                asyncio.get_running_loop().call_later(pause, self.preparer.idle.set)
 
         installs.begin()
         notes: list[str] = []
         command, fields, holding = None, Message(), ExitStack()
         try:
             fields = await _message(reader)
-            if not os.path.isdir(tempfile.gettempdir()):  # of the job that started the agent
-                tempfile.tempdir = None
+            _keep_a_temporary_folder(self._access.folder)
             if _is_elsewhere(fields.pop("place", None), fields.pop("users", None), writer):
                 return say({"elsewhere": True})
             if not _sees_its_folder(fields, writer):
@@ -240,6 +243,10 @@ class LaunchServer:
     async def _answer(self, request: Request, service: Service, command: Command) -> Message:
         if os.pathsep in str(self._access.folder):
             raise UsageError("KEEL_HOME has a colon, so PATH cannot lead to it; choose another")
+        if command.launcher:  # these round trips pass while the baseline is made
+            command.catching_up = self.preparer.start(service.client.catch_up())
+            self.preparer.start(service.client.upstream.addresses())
+            await asyncio.sleep(_ASKING_SECONDS)
         caches = self._guard.caches.link_for(launcher.GATED in request.env)
         own = trigger.lifted(request.env)
         env = environment.baseline(own, self._access, caches, Path(request.cwd))
@@ -309,6 +316,8 @@ class LaunchServer:
         except KeelError:
             if not request.resumed or request.ended:
                 raise
+        for each in INSTALLERS:
+            command.ending.callback(each.tidy, call.env)
         env |= await self._exemptions(service, command)
         env.setdefault(COMMAND, f"{command.process.pid}-{time.time_ns()}")
         command.tried += (program,)
@@ -325,6 +334,7 @@ class LaunchServer:
             "program": str(program),
             "argv": [str(program) if request.program in ("", word) else word, *command.started],
             "env": env,
+            "optional gate": service.config.optional_gate,
             "judged": bool(not command.gated and installer and installer.installs(call)),
         }
 
@@ -339,6 +349,16 @@ class LaunchServer:
         urls += await asyncio.to_thread(named_sources, call)
         urls += (it.url for it in await service.client.upstream.addresses())
         return exemptions.harmless(call.env, urls)
+
+
+def _keep_a_temporary_folder(own: Path) -> None:
+    """That of the job which started the agent may be gone, and a container may have none."""
+    if not (tempfile.tempdir and os.path.isdir(tempfile.tempdir)):
+        tempfile.tempdir = None
+        try:
+            tempfile.gettempdir()
+        except FileNotFoundError:
+            tempfile.tempdir = str(own)
 
 
 def _settings_in(env: dict[str, str]) -> dict[str, str]:

@@ -46,8 +46,8 @@ def was_missed(left_out: Refusal, withheld: Withheld, command: Command) -> bool:
 
 
 def _admits_only(requirement: str, release: Target, others: list[str]) -> bool:
+    from keelmirror.install.trees.pypi.dependencies import parse_dependency
     from keelmirror.install.trees.pypi.markers import allows
-    from keelmirror.install.trees.pypi.pip_inputs import parse_dependency
 
     if (needed := parse_dependency(requirement)) and needed.name == release.project:
         with suppress(ValueError):  # pip cannot read it either

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import time
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Coroutine
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -12,7 +12,9 @@ from tempfile import TemporaryDirectory
 from typing import Any, TypeVar
 
 from keelmirror.agent.base.callers import ProxyCaller
+from keelmirror.agent.caches import restores
 from keelmirror.agent.indexes.moves import move_locked_names
+from keelmirror.agent.indexes.proved_ahead import CATCHING_UP
 from keelmirror.agent.indexes.work_ahead import limit_admissions
 from keelmirror.agent.state.commands import Command
 from keelmirror.agent.state.guard import CacheWatcher
@@ -61,7 +63,7 @@ class Preparer:
         installs, it starts without fresh metadata too.
         """
         with installs.part_of(installs.NO_INSTALL):  # an installer below it asks for itself
-            current = self.start((client := service.client).refresh(current=True))
+            client, current = service.client, self._refresh(service, command)
             if (
                 command.gated
                 and await self._is_offline(service, current)
@@ -70,6 +72,9 @@ class Preparer:
                 return
             await current
             await self._check_caches(service, command)
+
+    def _refresh(self, service: Service, command: Command) -> asyncio.Task[object]:
+        return self.start(service.client.refresh(current=command.catching_up or True))
 
     async def _check_caches(self, service: Service, command: Command) -> None:
         if not command.resumed:
@@ -87,7 +92,7 @@ class Preparer:
             plan.env = environment.without_keel(call.env, self._access) | plan.env
             return plan
         # Reading and prefetching go on while the round trip for the current index is under way.
-        current = self.start(service.client.refresh(current=True))
+        current = self._refresh(service, command)
         command.offline = not installer.installs(call) and await self._is_offline(service, current)
         cache, usual = service.caches[installer.ecosystem], caches.folder_for(command.gated)
         root = caches.empty if command.offline else _with_room(usual, installer, call, command)
@@ -122,6 +127,9 @@ class Preparer:
                 del self._met[next(iter(self._met))]
         if not meeting.done():
             await asyncio.wait([meeting])
+        if caller.embeds_installer:
+            end = partial(self._guard.commands.end, Command(process, launcher=False))
+            service.indexes.learn_embedded(process, end)
 
     async def _meet(self, service: Service, caller: ProxyCaller) -> None:
         process, commands = caller.process, self._guard.commands
@@ -137,7 +145,9 @@ class Preparer:
         for each in commands.above(process):
             each.below.append(command)
         with service.in_use():
-            await service.check_caches(command.gated, installer.ecosystem)
+            # The gate denies a restored package. Its cache must not start anew while it is in use.
+            if installer.ecosystem not in restores.ECOSYSTEMS:
+                await service.check_caches(command.gated, installer.ecosystem)
             await self._work_ahead(service, installer, call, command, plan)
 
     async def _plan(self, installer: Installer, call: Invocation, root: Path) -> Plan:
@@ -163,7 +173,7 @@ class Preparer:
         # Its proofs travel ahead of the files, and as a rule leave the gate nothing to ask for.
         self.start(service.judge.stopped(plan.locked, every_digest=False))
         if plan.fetches_ahead:
-            self.start(_prefetch(service, installer.ecosystem, call, plan))
+            self.start(_prefetch(service, installer.ecosystem, call, plan, command.catching_up))
             asyncio.get_running_loop().call_later(SENDING, self.idle.set)
 
     async def _is_offline(self, service: Service, current: asyncio.Task[object]) -> bool:
@@ -209,8 +219,11 @@ def _is_full(folder: Path) -> bool:
     return shutil.disk_usage(folder).free < LEAST_ROOM
 
 
-async def _prefetch(service: Service, kind: str, call: Invocation, plan: Plan) -> None:
+async def _prefetch(
+    service: Service, kind: str, call: Invocation, plan: Plan, catching_up: Awaitable[int] | None
+) -> None:
     """If it fails, the installer's own request will say why."""
+    CATCHING_UP.set(catching_up)
     sources = partial(
         asyncio.to_thread, ecosystem_sources, kind, call, [it.path for it in plan.locked]
     )

@@ -15,10 +15,10 @@ from pathlib import Path
 
 from keelmirror.client.transfer.budget import Budget
 from keelmirror.errors import KeelError
-from keelmirror.install.pipeline import in_thread
 from keelmirror.install.store import Store
 from keelmirror.install.store.package import remove
 from keelmirror.install.store.spares import SPARES, PackageUse, Spares, take_uses
+from keelmirror.install.threads import in_thread
 
 LOOK_SECONDS = 0.5
 TURN_SECONDS = 0.2  # for which nothing can be erased, and the agent cannot stop

@@ -5,22 +5,24 @@ import re
 import select
 import socket
 import ssl
-from base64 import b64encode
 from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
 from functools import partial
-from urllib.parse import SplitResult, unquote, urlsplit
+from urllib.parse import SplitResult, urlsplit
 
-from keelmirror.agent.base import socks
 from keelmirror.agent.base.callers import ProxyCaller
 from keelmirror.agent.base.namespaces import NAMESPACE
 from keelmirror.agent.base.pipes import is_piped_code
 from keelmirror.agent.base.withheld import Withheld
 from keelmirror.agent.proxy.passing import reset_on_close, retried, unreachable
+from keelmirror.agent.proxy.plain_answers import Require, body_of, copy_judged, field
 from keelmirror.agent.proxy.stray_uploads import is_stray_upload
 from keelmirror.agent.state.service import Service
+from keelmirror.errors import Refused
 from keelmirror.run.installers import INSTALLERS, PUBLIC_REGISTRIES, TOOLCHAINS, UPLOADERS
 from keelmirror.toolchains.installers.installer import authority
+from keelmirror.toolchains.pypi.installers.embedded import is_pips
+from keelmirror.wire import proxies, socks
 
 ESTABLISHED = b"HTTP/1.1 200 Connection established\r\n\r\n"
 END_OF_HEAD = b"\r\n\r\n"
@@ -45,11 +47,12 @@ async def is_forwarded(
     call, installer = caller.process.call, caller.process.installer
     if _NO_INSTALLS.fullmatch(" ".join([call.name, *call.arguments[:1]])):
         return not await is_stray_upload(caller, host, port)
-    if host in PUBLIC_REGISTRIES:
-        return False
     if installer and host not in installer.other_hosts and installer.downloads_only_packages(call):
         return False
-    agent = _field(head, b"user-agent").decode("latin-1")
+    caller.embeds_installer = is_pips(head)
+    if caller.embeds_installer or host in PUBLIC_REGISTRIES:
+        return False
+    agent = field(head, b"user-agent").decode("latin-1")
     if agent.startswith("git/"):  # as a library in another program
         return True
     if any(it.asks_for_packages(call, agent, f"{host}:{port}") for it in INSTALLERS):
@@ -80,6 +83,7 @@ async def forward(
     withheld: Withheld,
     tls: ssl.SSLContext | None,
     pauses: Iterator[float],
+    require: Require | None = None,
 ) -> None:
     """To the first of `hosts` that is reached. `proxy` is the user's own, if any. What fails at
     the far end fails at the near one too.
@@ -116,20 +120,26 @@ async def forward(
                     writer.write(ESTABLISHED)
                 else:
                     far[1].write(_passed_on(head, through))
-                await _relay(near, far, None if tunnel else head)
+                await _relay(near, far, None if tunnel else head, require)
+        except Refused as error:
+            for refusal in error.refusals:
+                withheld.refused(refusal)
+            reset_on_close(connection)
         except _BROKEN:
             reset_on_close(connection)
 
 
-async def _relay(near: Stream, far: Stream, request: bytes | None) -> None:
+async def _relay(near: Stream, far: Stream, request: bytes | None, require: Require | None) -> None:
     """A tunnel, or else just one request, since the next may be for another host."""
     switched: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
 
     async def send() -> None:
         try:
             if request:
-                await _copy_body(request, near[0], far[1])
-            if not request or (_field(request, b"upgrade") and await switched):
+                async for piece, _ in body_of(request, near[0]):
+                    far[1].write(piece)
+                    await far[1].drain()
+            if not request or (field(request, b"upgrade") and await switched):
                 return await _copy(near[0], far[1])
             while (more := await near[0].read(_CHUNK)).isspace():
                 pass
@@ -151,6 +161,8 @@ async def _relay(near: Stream, far: Stream, request: bytes | None) -> None:
             if status == b"101" or not status.startswith(b"1"):
                 switched.set_result(status == b"101")
             near[1].write(head if status.startswith(b"1") else _as_last(head))
+            if require and status == b"200" and request.startswith(b"GET "):
+                await copy_judged(head, far[0], near[1], require)
         await _copy(far[0], near[1])
     finally:
         sending.cancel()
@@ -185,7 +197,7 @@ async def _connect(host: str, port: int, proxy: SplitResult | None) -> Stream:
 
 
 def _passed_on(head: bytes, proxy: SplitResult | None) -> bytes:
-    if not (head.startswith(b"CONNECT ") or _field(head, b"upgrade")):
+    if not (head.startswith(b"CONNECT ") or field(head, b"upgrade")):
         head = _as_last(head)
     first, *fields = head.removesuffix(END_OF_HEAD).split(b"\r\n")
     method, target, version = first.split(b" ")
@@ -193,8 +205,7 @@ def _passed_on(head: bytes, proxy: SplitResult | None) -> bytes:
     if proxy is None:
         target = b"/" + re.sub(rb"^[^/]*//[^/?]*/?", b"", target)
     elif proxy.username:
-        secret = unquote(f"{proxy.username}:{proxy.password or ''}").encode()
-        fields.append(b"Proxy-Authorization: Basic " + b64encode(secret))
+        fields.append(proxies.authorization(proxy))
     return b"\r\n".join([b" ".join([method, target, version]), *fields]) + END_OF_HEAD
 
 
@@ -202,11 +213,6 @@ def _as_last(head: bytes) -> bytes:
     """The head of a request or an answer after which the connection ends."""
     kept = (it for it in head.splitlines()[:-1] if not _KEEPS_ALIVE.match(it))
     return b"\r\n".join([*kept, b"Connection: close"]) + END_OF_HEAD
-
-
-def _field(head: bytes, name: bytes) -> bytes:
-    found = re.search(rb"\n%b:(.*)" % name, head, re.I)
-    return found[1].strip() if found else b""
 
 
 async def _read_head(source: asyncio.StreamReader) -> bytes:
@@ -219,30 +225,6 @@ async def _read_head(source: asyncio.StreamReader) -> bytes:
         if len(head) > _MAX_HEAD:
             raise ValueError("its head is too long")
     return head
-
-
-async def _copy_body(head: bytes, source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
-    """And not a byte more."""
-
-    async def copy(left: int) -> None:
-        while left > 0:
-            if not (chunk := await source.read(min(left, _CHUNK))):
-                raise EOFError
-            sink.write(chunk)
-            left -= len(chunk)
-            await sink.drain()
-
-    async def copy_line() -> bytes:
-        sink.write(line := await source.readuntil())
-        return line
-
-    if not _field(head, b"transfer-encoding"):
-        await copy(int(_field(head, b"content-length") or 0))
-        return
-    while size := int((await copy_line()).partition(b";")[0], 16):
-        await copy(size + len(b"\r\n"))
-    while (await copy_line()).strip():  # trailers
-        pass
 
 
 async def _copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:

@@ -20,7 +20,7 @@ from yarl import URL
 from keelmirror.agent.base.addresses import address_of
 from keelmirror.agent.base.callers import ProxyCaller
 from keelmirror.agent.base.certificates import trusted_by
-from keelmirror.agent.base.socks import Connector
+from keelmirror.agent.base.connector import Connector
 from keelmirror.agent.registry.exchange import origin_of
 from keelmirror.agent.registry.requests import SERVICE
 from keelmirror.ecosystems import ECOSYSTEMS

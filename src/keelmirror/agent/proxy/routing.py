@@ -120,7 +120,7 @@ async def _guessed_registries(request: web.Request) -> list[str] | None:
 
 
 async def _is_at_registry(exchange: AgentExchange) -> bool:
-    if not (caller := CALLER.get()) or caller.wants_only_packages:
+    if not (caller := CALLER.get()) or caller.wants_only_packages or caller.embeds_installer:
         return True
     service, address = exchange.request[SERVICE], address_of(url_of(exchange.request))
     urls, named = await asyncio.to_thread(lambda: ([*caller.configured], caller.indexes))
@@ -150,6 +150,9 @@ async def _must_be_in_catalog(request: web.Request) -> bool:
     """An upstream's archive may be one that intake keeps out, as for its age."""
     if not (caller := CALLER.get()) or not caller.process:
         return True
+    if caller.wants_only_packages and caller.embeds_installer:  # pip asks so only for a file
+        is_file = request.headers.get("Accept-Encoding") == "identity"
+        return is_file or request.path.lower().endswith(ARCHIVES)
     if caller.wants_only_packages:
         installer = caller.process.installer
         lists = installer.lists(caller.process.call) if installer else ()

@@ -92,7 +92,8 @@ class AgentExchange:
 
     @property
     def is_from_installer(self) -> bool:
-        caller = CALLER.get()
+        if (caller := CALLER.get()) and caller.embeds_installer:
+            return self.ecosystem == "pypi"
         if not (caller and caller.wants_only_packages and caller.process):
             return False
         return bool((it := caller.process.installer) and it.ecosystem == self.ecosystem)

@@ -10,6 +10,7 @@ from keelmirror.agent.indexes.attachments import attachments
 from keelmirror.agent.registry.keepalive import interim_answers
 from keelmirror.agent.registry.requests import FINAL_CHECK, PROXIED
 from keelmirror.agent.state.service import Service
+from keelmirror.client.delivery import Delivery
 from keelmirror.client.transfer.cache import Bytes
 from keelmirror.ecosystems import WITH_INSTALLERS
 from keelmirror.ecosystems.manifest import CHUNK
@@ -26,9 +27,27 @@ def _may_be_cached(request: web.Request, file: Target) -> bool:
     return request[PROXIED] and file.ecosystem in WITH_INSTALLERS
 
 
-def _headers(request: web.Request, file: Target) -> dict[str, str]:
-    caching = "max-age=31536000, immutable" if _may_be_cached(request, file) else "no-store"
+def _headers(may_be_cached: bool) -> dict[str, str]:
+    caching = "max-age=31536000, immutable" if may_be_cached else "no-store"
     return {"Cache-Control": caching, "Content-Type": "application/octet-stream"}
+
+
+def headers_of(entry: Entry, *, may_be_cached: bool) -> dict[str, str]:
+    return _headers(may_be_cached) | {"Accept-Ranges": "bytes", "ETag": f'"{entry.digest.hex()}"'}
+
+
+async def clear_to_send(
+    service: Service, target: Target, delivery: Delivery, *, may_be_cached: bool
+) -> None:
+    """Record a file as served, and make the last check. No wait may follow before it is sent."""
+    ((entry,),), check = delivery.files, delivery.final_check
+    service.withheld.served(target)
+    service.withheld.sent_whole(entry)
+    if may_be_cached:
+        if not check.allowed_by:  # what it bundles is not known yet
+            await check.run()
+        await service.caches[entry.ecosystem].note([entry], [*check.carriers])
+    await check.confirm()
 
 
 async def serve_file(
@@ -37,18 +56,10 @@ async def serve_file(
     request, client = exchange.request, service.client
     with interim_answers(request):
         delivery = await client.fetch([target], large=False)
-    ((entry,),) = delivery.files
-    service.withheld.served(target)
-    service.withheld.sent_whole(entry)
-    await (check := delivery.final_check).confirm()
-    if _may_be_cached(request, target):
-        await service.caches[entry.ecosystem].note([entry], [*check.carriers])
-        await check.confirm()
-    headers = _headers(request, target) | {
-        "Accept-Ranges": "bytes",
-        "ETag": f'"{entry.digest.hex()}"',
-    }
-    headers |= more_headers
+    ((entry,),), check = delivery.files, delivery.final_check
+    may_be_cached = _may_be_cached(request, target)
+    await clear_to_send(service, target, delivery, may_be_cached=may_be_cached)
+    headers = headers_of(entry, may_be_cached=may_be_cached) | {**more_headers}
     status, start, stop = 200, 0, entry.size
     if span := _range(request, entry.size, headers["ETag"]):
         status, (start, stop) = 206, span
@@ -89,7 +100,7 @@ async def _chunks(
 async def serve_metadata(exchange: Exchange, service: Service, file: Target) -> web.StreamResponse:
     metadata = await read_metadata(exchange, service, file)
     service.withheld.read(metadata)
-    return web.Response(body=metadata, headers=_headers(exchange.request, file))
+    return web.Response(body=metadata, headers=_headers(_may_be_cached(exchange.request, file)))
 
 
 async def read_metadata(exchange: Exchange, service: Service, file: Target) -> bytes:

@@ -17,17 +17,19 @@ _INTERIM = [it.interim_answer for it in TOOLCHAINS.values() if it.interim_answer
 @contextmanager
 def interim_answers(request: web.Request) -> Iterator[None]:
     """No byte of a file may go out before it is verified, but an answer of class 1xx may."""
-    agent = request.headers.get("User-Agent", "")
-    status = next((it for known, it in _INTERIM if re.match(known, agent)), None)
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
 
-    async def repeat() -> None:
-        while status and request.version >= HttpVersion11:
-            await asyncio.sleep(INTERIM_SECONDS)
-            if request.transport and not request.transport.is_closing():
-                request.transport.write(b"HTTP/1.1 %b\r\n\r\n" % status)
+    def send() -> None:
+        nonlocal timer
+        agent, transport = request.headers.get("User-Agent", ""), request.transport
+        status = next((it for known, it in _INTERIM if re.match(known, agent)), None)
+        if status and request.version >= HttpVersion11 and transport and not transport.is_closing():
+            transport.write(b"HTTP/1.1 %b\r\n\r\n" % status)
+            timer = loop.call_later(INTERIM_SECONDS, send)
 
-    task = asyncio.create_task(repeat())
+    timer = loop.call_later(INTERIM_SECONDS, send)
     try:
         yield
     finally:
-        task.cancel()
+        timer.cancel()

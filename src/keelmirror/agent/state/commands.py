@@ -6,7 +6,7 @@ import os
 import signal
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -38,6 +38,7 @@ class Command:
     began: float = field(default_factory=time.monotonic)
     since: float = field(default_factory=time.time)  # the same, as files have it
     install: int = field(default_factory=installs.began)  # and as the client counts it
+    catching_up: Awaitable[int] | None = None  # with every write that was saved before it began
     offline: bool = False  # it was started without fresh metadata
     resumed: bool = False  # an earlier agent let it start
     ending: ExitStack = field(default_factory=ExitStack)  # of its plan's `prepare`
@@ -51,6 +52,11 @@ class Command:
         return bool(self.plan and installer and call and installer.installs(call))
 
     @property
+    def resolves(self) -> bool:
+        installer, call = self.installer, self.call
+        return bool(self.plan and installer and call and installer.resolves(call))
+
+    @property
     def gated(self) -> bool:
         return bool(self.call and GATED in self.call.env)
 
@@ -60,7 +66,7 @@ class Commands:
         """`in_use` is locked while any command runs, so that no cache is pruned under it."""
         self._running: dict[tuple[int, bool], Command] = {}
         self.latest: dict[str, str] = {}  # see `Launches`
-        self._lock = in_use.open("ab")
+        self._lock = in_use.open("a+b")  # on NFS, only a reader can share a lock
 
     def close(self) -> None:
         self._lock.close()
@@ -75,7 +81,9 @@ class Commands:
             fcntl.flock(self._lock, fcntl.LOCK_UN)
 
     def remove(self, command: Command) -> None:
-        self._running.pop((command.process.pid, command.launcher), None)
+        """Its process may have begun another meanwhile."""
+        if self._running.get(key := (command.process.pid, command.launcher)) is command:
+            del self._running[key]
 
     def launcher(self, pid: int) -> Command | None:
         """Of a command with that parent, which is the launcher or its gate."""
@@ -106,13 +114,12 @@ class Commands:
     def installing(self) -> list[Command]:
         return [each for each in self._running.values() if each.installs]
 
-    def _of_caller(self) -> list[Command]:
-        caller = CALLER.get()
-        return [it for it in self.installing() if caller and it.process.pid in caller.pids]
-
     def install_of_request(self) -> int:
         """A request that is no installer's is an install of its own."""
-        return max((it.install for it in self._of_caller()), default=installs.moment())
+        pids = caller.pids if (caller := CALLER.get()) else ()
+        above = (it for it in self._running.values() if it.process.pid in pids)
+        ours = (it.install for it in above if it.installs or it.resolves)
+        return max(ours, default=installs.moment())
 
     def end(self, command: Command, error: KeelError) -> None:
         """With all that it has started. The launchers above it exit with the error's code."""

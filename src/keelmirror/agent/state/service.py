@@ -16,6 +16,7 @@ from keelmirror.agent.indexes.attachments import attachments
 from keelmirror.agent.indexes.handover import Handover
 from keelmirror.agent.indexes.indexes import Indexes
 from keelmirror.agent.indexes.listings import Listings
+from keelmirror.agent.indexes.stated_names import StatedNames
 from keelmirror.client.client import Client
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.pins import Holding, Pin
@@ -40,7 +41,9 @@ class Service:
         self.caches, self.judge, self.addresses = caches, Judge(client), Addresses()
         self.restores = Restores(caches, client, self.judge)
         self.listings = Listings(client, withheld, self.addresses)
-        self.indexes = Indexes(client, self.listings, withheld, home)
+        self.indexes = Indexes(
+            client, self.listings, withheld, home, StatedNames(config.index_names)
+        )
         self.images = StoredImages(client, home)
         self.handovers: deque[Handover] = deque(maxlen=4)
         self._requests, self.is_closed = 0, False

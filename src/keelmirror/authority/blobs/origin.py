@@ -118,9 +118,9 @@ class OriginStore:
             future.exception()
             raise
 
-    async def lacking(self, blobs: Sequence[Blob]) -> list[Blob]:
+    async def lacking(self, blobs: Sequence[Blob], claims: bool = False) -> list[Blob]:
         """Those that are neither on this disk, nor saved files that two regions' stores have."""
-        return list(await self.stores_of_lacking(blobs))
+        return list(await self.stores_of_lacking(await self.claim(blobs) if claims else blobs))
 
     async def stores_of_lacking(self, blobs: Sequence[Blob]) -> dict[Blob, list[ObjectStore]]:
         """The same, each with the stores that do have it."""

@@ -22,7 +22,7 @@ class WriteProgress(Packed, frozen=True):
 
 def could_undo_others(ops: Sequence[writes.AnyOp]) -> bool:
     """If they were applied again. A file is added only once, and a stop says what it has seen."""
-    return not any(type(op) is writes.Stop for op in ops) and not all(
+    return not any(isinstance(op, writes.Stop) for op in ops) and not all(
         type(op) is writes.Take or (_is_plain_publish(op)) for op in ops
     )
 

@@ -336,6 +336,9 @@ def _covered(plan: Overlay, target: Target, holds: list[Hold]) -> Files:
     if all(hold.versions and not hold.ranges for hold in holds):
         named = {replace(target, version=it) for hold in holds for it in hold.versions}
         rows = {row for it in named for row in plan.files_of(it)}
+        release_id = ecosystem(target.ecosystem).release_id
+        if release_id("1.0.0+a") != release_id("1.0.0"):  # a local build has keys of its own
+            rows.update(row for row in plan.files_of(target) if "+" in row[1].version)
         return sorted(rows.union(files_of_builds(plan, target, named)), key=itemgetter(0))
     files = plan.files_of(target)
     compared, rest = files[:COMPARED_FILES], files[COMPARED_FILES:]

@@ -5,16 +5,12 @@ show that an image is none. Of a layer, the digest of its unpacked form is read.
 """
 
 import asyncio
-import gzip
 import time
 from collections.abc import Callable
-from contextlib import aclosing, nullcontext, suppress
-from hashlib import sha256
+from contextlib import aclosing, suppress
 from io import BytesIO
 from tempfile import TemporaryFile
-from typing import IO, Any
-
-import pyzstd
+from typing import IO
 
 from keelmirror.authority.blobs.origin import OriginStore
 from keelmirror.authority.blobs.stores.contents import is_admitted
@@ -30,20 +26,17 @@ from keelmirror.ecosystems.linked import (
     variants_below,
     version_of,
 )
+from keelmirror.ecosystems.oci.layers import unpacked_digest
 from keelmirror.ecosystems.oci.manifests import MAX_BYTES, BadManifest, read_config, read_manifest
 from keelmirror.errors import KeelError
 from keelmirror.node.lanes import each
 from keelmirror.verify.digests import matches
 from keelmirror.verify.leaves import Blob, Tombstone
 from keelmirror.wire.frames import INLINE_LIMIT
-from keelmirror.wire.writes import Unread
+from keelmirror.wire.writes import LayerHold, Unread
 
 WAIT_SECONDS, TICK_SECONDS = 10, 0.25  # for all the files of one write
 AT_ONCE = 32
-_PACKINGS: dict[bytes, Callable[..., Any]] = {
-    b"\x1f\x8b": gzip.open,
-    b"\x28\xb5": pyzstd.open,
-}
 _Read = Callable[[IO[bytes]], bytes]
 
 
@@ -81,10 +74,14 @@ class Identities:
 
     async def _of_layer(self, plan: Overlay, step: StopStep, layer: bytes) -> bytes:
         users = (links_of(plan, *it).parts for it in plan.naming(layer, 1))
-        if type(plan.stop_of(layer)) is Tombstone or not any(layer in it[1:] for it in users):
+        is_erased = type(plan.stop_of(layer)) is Tombstone and plan.entries_of(layer)
+        if is_erased or not any(layer in it[1:] for it in users):
             return b""
+        unpacked = step.op.unpacked if type(step.op) is LayerHold else b""
         # The catalog cannot tell whose images that reaches, so no team's token does it.
-        if step.limited or not (unpacked := await self._read(plan, layer, self._unpacked_digest)):
+        if not (step.limited or unpacked):
+            unpacked = await self._read(plan, layer, self._unpacked_digest)
+        if step.limited or not unpacked:
             self.unread.append(Unread(0, "layer", version_of(layer)))
             return b""
         return b"" if unpacked in UBIQUITOUS else in_any_compression(unpacked)
@@ -114,13 +111,7 @@ class Identities:
         return data if matches(data, digest) else b""
 
     def _unpacked_digest(self, layer: IO[bytes]) -> bytes:
-        """From its bytes, since a configuration could state that of any other layer."""
-        digest, unpack = sha256(), _PACKINGS.get(layer.read(2), nullcontext)
-        layer.seek(0)
-        with unpack(layer) as file:
-            while self._left and (chunk := file.read(1 << 20)):
-                digest.update(chunk)
-        return digest.digest() if self._left else b""
+        return unpacked_digest(layer, lambda: self._left)
 
     async def _read(self, plan: Overlay, digest: bytes, read: _Read) -> bytes:
         """Nothing, unless this replica's disk or a store gives the file in time."""

@@ -132,7 +132,7 @@ def _once_a_turn(read: Callable[[], T]) -> Callable[[], T]:
 def _needs_trial(write: Write, grant: Grant) -> bool:
     """Not if no op can object, nor if it is saved whole or not at all."""
     if all(isinstance(op, writes.Stop | writes.Advise | writes.Removal) for op in write.ops):
-        return any(type(op) is Stop and (op.advised or not grant.stops_any) for op in write.ops)
+        return any(isinstance(op, Stop) and (op.advised or not grant.stops_any) for op in write.ops)
     return not all(isinstance(op, writes.Publish) for op in write.ops)
 
 
@@ -481,7 +481,8 @@ class Writing:
 
     async def _lacking(self, adds: dict[int, Add | DescribeStep]) -> list[int]:
         blobs = await self._blobs(adds)
-        lacking = set(await self._copier.origin.lacking(blobs))
+        # A writer asks again and again during a long upload, which keeps what it has sent.
+        lacking = set(await self._copier.origin.lacking(blobs, claims=True))
         return [at for at, step in adds.items() if lacking and not lacking.isdisjoint(step.blobs)]
 
     async def _back(self, job: WriteJob, adds: dict[int, Add | DescribeStep]) -> bool:

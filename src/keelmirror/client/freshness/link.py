@@ -1,9 +1,10 @@
 """A client's line to the mirrors: every beat comes in here, and freshness is judged here."""
 
 import asyncio
+import math
 import random
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -17,25 +18,24 @@ from keelmirror.client.freshness.trusted import StoredFacts, Trusted
 from keelmirror.client.selection.endpoints import (
     Endpoint,
     in_order,
-    live_neighbours_first,
     machine_name,
     remember_region,
     remembered_region,
 )
-from keelmirror.client.selection.hedging import Hedging
 from keelmirror.client.selection.hints import HintSocket
 from keelmirror.client.selection.jobs import Attempt, Job
 from keelmirror.client.selection.members import Members
 from keelmirror.client.selection.probes import HealthProbes
 from keelmirror.client.selection.race import Race
-from keelmirror.client.selection.survey import LoadSurvey, Survey
+from keelmirror.client.selection.selector import Selector
+from keelmirror.client.selection.survey import FIRST_WAVE, Survey
 from keelmirror.config import ClientConfig
 from keelmirror.errors import BadAnswer, Cause, KeelError, Refusal, Refused
 from keelmirror.trust.clock import Clock
 from keelmirror.trust.tokens import reading_token
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Statement
-from keelmirror.wire import early, frames, hints, messages
+from keelmirror.wire import frames, hints, messages
 from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.hints import Hint
@@ -48,32 +48,29 @@ from keelmirror.wire.replies import Reply
 BRIEFLY = 1.0  # seconds spent looking for a newer beat when the one at hand is usable
 CATCH_UP = 2.0  # and for the current index, before calling a file unlisted or held
 HOPELESS = 3.0  # and for a usable beat, when mirrors answer but have none
-GUEST_CONNECTIONS = 4  # to another region, where a whole region's machines may turn at once
 RECENT_MS = 1000  # a client that is not listening asks again if its last answer is older
 HEAD_ONLY = {frames.HEAD: frames.LIMITS[frames.HEAD], frames.END: 0}
 HEAD_AND_TIME = HEAD_ONLY | {frames.TIME: frames.LIMITS[frames.TIME]}
 
 
-class Link:
+class Link(Selector):
     def __init__(self, config: ClientConfig, home: Path, timeout: float, clock: Clock) -> None:
         self.timeout, self.clock, self.trusts_dates = timeout, clock, config.trust_clock
         self.trusted = Trusted(config, home, clock)
         self.facts = StoredFacts(self.trusted)
-        self._pool = MirrorPool(config.ca, self._is_busy)
+        pool = MirrorPool(config.ca, self.is_busy)
         signed_time = self.trusted.time_for_certificates
         caller = Caller(reading_token(config.token), config.ca, signed_time=signed_time)
-        self.caller, self.hints = caller.through(self._pool), HintSocket()
+        self.caller = caller.through(pool)
         self.machine, self._home = machine_name(), home
-        self.members = Members(
+        members = Members(
             config,
             self.trusted.folder / "mirrors",
             f"{self.machine} {home}",
             remembered_region(home, config.mirrors),
         )
-        self._local_region = ""  # once it has been measured to be
-        self._is_guest = False  # in the nearest region, of several that are all far
-        self.hedging = Hedging(self._pool.distance, eager=not self.members.keep_order)
         self.nonces, self.probes = Nonces(), HealthProbes(self.caller)
+        super().__init__(members, pool, HintSocket(), self.nonces.adopt)
         self.listeners: list[Callable[[Statement], None]] = []
         self.metadata_bytes = 0
         self.heard = -1  # since boot: when the newest request that brought a beat was sent
@@ -108,56 +105,12 @@ class Link:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         await self.nonces.close()
-        await self.probes.close()
+        if self.probes:
+            await self.probes.close()
         await self.hints.close()
         await self.caller.close()
-        if self._local_region:
-            remember_region(self._home, self._local_region)
-
-    @property
-    def mirrors(self) -> list[Endpoint]:
-        return self.members.places
-
-    async def locate(self, connections: int = 0) -> None:
-        """Prefer the nearest region, and in it a mirror that is not cut off, paused or dead.
-
-        Up to so many `connections` are begun meanwhile, since the first in line is as a rule well.
-        """
-        if found := await self.members.locate():
-            peer, sock = found
-            self._is_guest = early.round_trip_of(sock) >= early.FAR_SECONDS
-            self._local_region = "" if self._is_guest else peer.region
-            first = in_order(self.mirrors)[0]
-            if connections and (self._is_guest or peer.url == first.url):
-                self._pool.adopt(peer.url, sock)
-                if peer.url != first.url:
-                    first.suspect()
-            else:
-                sock.close()
-        self.connect_ahead(connections)
-        if not self.members.keep_order:
-            await self.hints.pass_over_ailing(places := in_order(self.mirrors))
-            if in_order(self.mirrors)[0] is not places[0]:
-                self._pool.connect_ahead(places[0].url, 0)
-                self.connect_ahead(connections)
-
-    def width(self, place: Endpoint) -> int:
-        """Over how many connections to spread a download."""
-        if place.ecosystem or place.is_busy(time.monotonic()):
-            return 1
-        width = early.width(self._pool.distance(place.url))
-        return min(width, GUEST_CONNECTIONS) if place.is_far or self._is_guest else width
-
-    def connect_ahead(self, most: int) -> int:
-        """To the first mirror in line. Says how many of these are worth it."""
-        if count := min(most, self.width(first := in_order(self.mirrors)[0])):
-            self._pool.connect_ahead(first.url, count)
-        return count
-
-    def _is_busy(self, url: str) -> bool:
-        return (place := self.members.by_url.get(url)) is not None and place.is_busy(
-            time.monotonic()
-        )
+        if self.local_region:
+            remember_region(self._home, self.local_region)
 
     # Taking beats in.
 
@@ -253,7 +206,7 @@ class Link:
                             raise BadAnswer("an answer has two beats")
                         else:
                             self.take_answer(content, reply, nonce)
-                            taken = True
+                            taken = attempt.has_won = True  # so that it may stay for the time
 
     def with_nonce(self, ask: Ask, nonce: Nonce) -> Ask:
         """Call it as a request is sent, which may be long after its connection was dialled.
@@ -305,7 +258,7 @@ class Link:
         """It waits for a nonce that is under way, and gets a beat too if none has come lately."""
 
         async def ask(attempt: Attempt) -> None:
-            await self.nonces.answer_of(attempt.place)
+            await self.nonces.answer_of(attempt)
             lacks_beat = self.heard < self.clock.since_boot() - RECENT_MS and not self.listening
             if lacks_beat and not done():
                 with suppress(DoubtfulCertificate):
@@ -324,19 +277,16 @@ class Link:
         optional: bool = False,
         hasty: bool = False,
     ) -> Race:
-        """A search for a beat or the time. `useful` tells which hints promise help."""
-        places, repeated = in_order(self.mirrors), self.is_resting()
-        timeout = min(timeout or self.timeout, self.timeout)
-        survey = Survey(
-            self.hints, places, useful, optional=optional or hasty, repeated=repeated, hasty=hasty
-        )
-        return Race(job, places, timeout, self.hedging, survey, self.nonces.adopt, self.probes)
+        """A search for a beat or the time. `useful` tells which hints promise help.
 
-    def download(self, job: Job, places: Sequence[Endpoint], timeout: float) -> Race:
-        """A search for proofs or bytes."""
-        places = live_neighbours_first(places) if job.is_large else places
-        survey = LoadSurvey(self.hints, places)
-        return Race(job, places, timeout, self.hedging, survey, self.nonces.adopt, self.probes)
+        No refusal rests on a `hasty` one, which every install makes in an outage. It asks few.
+        """
+        places, repeated = in_order(self.mirrors), self.is_resting()
+        if hasty and len(places) > 2 * FIRST_WAVE:
+            places[FIRST_WAVE:] = random.sample(places[FIRST_WAVE:], FIRST_WAVE)
+        timeout = min(timeout or self.timeout, self.timeout)
+        survey = Survey(places, useful, optional=optional or hasty, repeated=repeated, hasty=hasty)
+        return self.search(job, places, timeout, survey)
 
     def is_newer(self, hint: Hint) -> bool:
         head = self.trusted.head
@@ -345,7 +295,7 @@ class Link:
     def is_resting(self) -> bool:
         return time.monotonic() < self._resting_until
 
-    async def run_in_full(self, race: Race, hopeless_after: float | None) -> bool:
+    async def run_in_full(self, race: Race, hopeless_after: float = math.inf) -> bool:
         """After one has asked everyone in vain, the next few keep to hints and near mirrors."""
         self._latest, resting = race, self.is_resting()
         done = await race.run(hopeless_after=hopeless_after)

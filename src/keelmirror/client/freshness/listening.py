@@ -22,6 +22,7 @@ CHECK_SECONDS = 0.7  # of silence, before a mirror is asked for a hint
 ASKS, ASK_SECONDS = 4, 0.125  # it may lose some datagrams, or be far away
 WITNESSES = 2  # other mirrors that are asked too: so many near ones, and as many from anywhere
 MOVES, MOVES_SECONDS = 4, 20  # at most, for silence alone: each costs a mirror a handshake
+YOUNG_PERIODS = 12  # a minute, for which one mirror will do
 
 
 @dataclass
@@ -35,6 +36,9 @@ class Listener:
 
     A frozen mirror sounds like an idle one, so a silent one is asked for hints. One live mirror is
     enough, so the second is asked only when the first has brought a beat that it has not.
+
+    Most machines last for one job, and each stream costs a mirror as much as their install. So the
+    second begins after a minute, or once the first has failed.
     """
 
     def __init__(self, link: Link) -> None:
@@ -42,12 +46,16 @@ class Listener:
         self._taken: dict[Endpoint, _Stream] = {}
         self._alive: list[Endpoint] = []  # those that answered when one last did not
         self._moves = deque([-math.inf] * MOVES, MOVES)
+        self._has_failed = asyncio.Event()
 
     async def run(self) -> None:
         self._link.start_timing()
         async with asyncio.TaskGroup() as group:
-            for _ in range(2):
-                group.create_task(self._listen())
+            group.create_task(self._listen())
+            with suppress(TimeoutError):
+                async with asyncio.timeout(YOUNG_PERIODS * self._link.period):
+                    await self._has_failed.wait()
+            group.create_task(self._listen())
 
     def _choose(self) -> Endpoint | None:
         link, now = self._link, time.monotonic()
@@ -82,6 +90,7 @@ class Listener:
                 pause = RECONNECT_SECONDS if place in link.listening else min(2 * pause, 4)
                 link.listening.discard(place)
             place.suspect()
+            self._has_failed.set()
             if link.trusted.fork:  # no call may come to save it
                 with suppress(KeelError):
                     await link.trusted.sync()

@@ -65,8 +65,9 @@ class Nonces:
         if nonce := self._underway.get(place):
             nonce.settled.set()
 
-    async def answer_of(self, place: Endpoint) -> None:
-        if nonce := self._underway.get(place):
+    async def answer_of(self, attempt: Attempt) -> None:
+        """Wait for the nonce that is under way to its place, unless that may be on a dead line."""
+        if (nonce := self._underway.get(attempt.place)) and not attempt.is_redial:
             await nonce.settled.wait()
 
     def adopt(self, attempt: asyncio.Task[None]) -> None:

@@ -66,6 +66,8 @@ class Trusted(TrustedState):
                 return stored
 
     def _spilled(self) -> list[Path]:
+        if not os.access(self._spill, os.F_OK):  # as a rule, and an agent asks for each request
+            return []
         with suppress(FileNotFoundError, NotADirectoryError):
             return [self._spill / it for it in os.listdir(self._spill) if "." not in it]
         return []

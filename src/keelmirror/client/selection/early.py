@@ -4,7 +4,6 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
-from keelmirror.client.selection.endpoints import machine_name, remembered_region, spread
 from keelmirror.config import ClientConfig, config_path, home_path, load_client_config
 from keelmirror.errors import KeelError
 from keelmirror.wire.early import connect
@@ -23,6 +22,12 @@ def connect_early(most: int, config: ClientConfig | None = None, home: Path | No
         config = config or load_client_config(config_path())
         mirrors = config.mirrors
         if mirrors[0].name and not config.keep_order:
+            from keelmirror.client.selection.endpoints import (
+                machine_name,
+                remembered_region,
+                spread,
+            )
+
             region = config.region or remembered_region(home := home or home_path(), mirrors)
             if not region and len({peer.region for peer in mirrors}) > 1:
                 return  # it has yet to find the nearest region

@@ -23,7 +23,11 @@ BUSY_SECONDS = 15.0  # for which a mirror is taken at its word. One who waits as
 LOCATED_SECONDS = 600
 REGION_FILE = "region"
 NEIGHBOURS = 3  # mirrors of the usual region to try before the other regions get turns
+NEAR = 4  # the first mirrors in line
 MIRRORS_BEFORE_SOURCES = 8
+PACE_SECONDS, PACE_BYTES = 0.015, 24 << 10  # over which a pace is taken, at least
+TRICKLE_SECONDS = 0.2  # after which fewer bytes will do
+BACKLOG_BYTES = 56 << 10  # less than a new connection holds for a reader that is behind
 PROVEN = 3  # mirrors that have delivered, and come next after the usual one
 PROVEN_SECONDS = 60.0  # before the latest delivery
 MACHINE = "KEEL_MACHINE"
@@ -46,19 +50,22 @@ class Endpoint:
     questioned: float = -math.inf  # when a hint was last asked for
     streamed: float = -math.inf  # and when over TCP
     unanswered: float = 0  # when the first was, of those since it was last heard of
-    round_trip: float = 0  # of its quickest hint
     is_far: bool = False  # in another region than this machine's
     pace: float = 0  # bytes a second, lately, over all connections
-    _flow: tuple[float, int] = 0, 0  # since when, and how many, for the next pace
+    _flow: tuple[float, float, int] = 0, 0, 0  # its start, and the next pace's start and bytes
+    _flowed: float = 0  # when bytes last came
 
     def __str__(self) -> str:
         return re.sub(r"//[^/]*@", "//", self.url, count=1)  # without a source's password
 
-    def suspect(self) -> None:
-        self.suspect_until = time.monotonic() + SUSPECT_SECONDS
+    def suspect(self, now: float = 0) -> None:
+        self.suspect_until = (now or time.monotonic()) + SUSPECT_SECONDS
 
     def is_busy(self, now: float) -> bool:
         return bool(self.hint and self.hint.busy) and now - self.hinted < BUSY_SECONDS
+
+    def load(self) -> int:
+        return self.hint.load if self.hint else 0
 
     def health(self) -> int:
         """By its last hint, and 0 without one."""
@@ -73,14 +80,22 @@ class Endpoint:
         """The seconds for which it has owed a hint, and sent nothing else either."""
         return now - self.unanswered if self.unanswered > max(self.hinted, self.heard) else 0
 
-    def note_bytes(self, count: int, since: float, now: float, window: float) -> None:
-        """They came between two moments. A pace is taken over at least the `window`."""
-        began, total = self._flow if self.heard >= since else (now, 0)
-        self.heard, self._flow = now, (began, total := total + count)
-        if now - began >= window:
-            self.pace, self._flow = total / (now - began), (now, 0)
-        elif began == now:  # a new flow, of which the last says nothing
-            self.pace = 0
+    def note_bytes(self, count: int, since: float, late: float, now: float) -> None:
+        """They are of a request made `since` then, and this process came `late` to read them.
+
+        A pace is taken over a quarter of the flow's age, so one pause does not make it slow.
+        """
+        began, opened, total = self._flow
+        if self._flowed < since:  # a new flow, of which the last says nothing
+            began, opened, total, self.pace = now, now, 0, 0
+        elif count >= BACKLOG_BYTES:  # the sender may have had to wait
+            opened = min(now, opened + late)
+        self.heard = self._flowed = now
+        seconds, total = now - opened, total + count
+        window = max(PACE_SECONDS if total > PACE_BYTES else TRICKLE_SECONDS, (now - began) / 4)
+        if seconds >= min(window, 1):
+            self.pace, opened, total = total / seconds, now, 0
+        self._flow = began, opened, total
 
 
 def remember_region(home: Path, region: str) -> None:
@@ -140,7 +155,11 @@ def in_order(mirrors: Iterable[Endpoint], sources: Sequence[Endpoint] = ()) -> l
     # A frozen mirror still delivers bytes, so the last to deliver may not be the one with beats.
     latest = heapq.nlargest(PROVEN, places, key=lambda place: place.delivered)
     proven = [p for p in latest if p.delivered > max(0, latest[0].delivered - PROVEN_SECONDS)]
-    places = list(dict.fromkeys([*places[:1], *proven, *places]))
+    first = places[:1]
+    if places[0].is_far:  # the next in line is as likely to be the furthest
+        alive = (it for it in places if it.hint and not (it.is_far or it.mute_for(now)))
+        first = [it for it in (*alive, *proven, *first) if it.suspect_until <= now][:1] or first
+    places = list(dict.fromkeys([*first, *proven, *places]))
     places[MIRRORS_BEFORE_SOURCES:MIRRORS_BEFORE_SOURCES] = sources
     return places
 

@@ -6,22 +6,25 @@ nonce of its own, so a bad one cannot hide a good one.
 """
 
 import asyncio
+import math
 import os
 import socket
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 
-from keelmirror.client.selection.endpoints import Endpoint
-from keelmirror.client.selection.hedging import OUTRUN
+from keelmirror.client.selection.endpoints import NEAR, Endpoint
+from keelmirror.config import Peer
 from keelmirror.wire import hints
 from keelmirror.wire.calls import Address, addresses, known_addresses
 from keelmirror.wire.hints import Hint
 
-NEAR = 4  # the first mirrors in line
 TCP_SECONDS = 3
 OPEN_QUESTIONS = 4096
 UNANSWERED = 0.01  # seconds that a start waits for any hint
+OUTRUN = 0.02  # and then, at most, for that of its usual mirror
+SPARE_LOAD = 3  # downloads more than a neighbour has, for which a dial is not given up
+TRIP_SECONDS = 60  # for which the shortest round trip stands, since a machine may move
 
 
 class HintSocket:
@@ -32,6 +35,16 @@ class HintSocket:
         self._open: dict[bytes, tuple[Endpoint, float]] = {}
         self._sending: set[asyncio.Task[None]] = set()
         self._answered = asyncio.Event()
+        self._round_trips: dict[str, tuple[float, float]] = {}  # by region, and until when
+
+    def round_trip(self, place: Endpoint | Peer) -> float:
+        """The shortest to its region, which no mirror's queue lengthens. Infinite if unknown."""
+        seconds, until = self._round_trips.get(place.region or place.url, (0, 0))
+        return seconds if time.monotonic() < until else math.inf
+
+    def note_round_trip(self, place: Endpoint | Peer, seconds: float) -> None:
+        if seconds < self.round_trip(place):
+            self._round_trips[place.region or place.url] = seconds, time.monotonic() + TRIP_SECONDS
 
     def ask(self, places: Sequence[Endpoint]) -> None:
         now = time.monotonic()
@@ -94,15 +107,20 @@ class HintSocket:
             self.read()
 
         def settled() -> bool:
-            """By the first mirror's word, and unless all is well there, by a neighbour's too."""
+            """By the first mirror's word, and unless all is well there, by neighbours' too."""
             first, *others = map(health, near)
-            return first == 3 or (first > 0 and any(each >= first for each in others))
+            if first == 3:
+                return near[0].load() < SPARE_LOAD or sum(map(bool, others)) >= min(2, len(others))
+            return first > 0 and any(each >= first for each in others)
 
         self.ask(near)
         await answers(lambda: any(map(health, near)), UNANSWERED)
         if any(map(health, near)):
-            await answers(settled, OUTRUN)
-        if not (best := max(near, key=health)).is_busy(began):  # or else all may be slow to answer
+            await answers(settled, min(OUTRUN, UNANSWERED / 2 + 2 * (time.monotonic() - began)))
+        well = [it for it in near if health(it) == max(map(health, near))]
+        least = min(it.load() for it in well)
+        best = next(it for it in well if it.load() < SPARE_LOAD + least * 1.25)
+        if not best.is_busy(began):  # or else all may be slow to answer
             for place in near[: near.index(best)]:
                 place.suspect()
 
@@ -131,8 +149,7 @@ class HintSocket:
             for _ in range(len(self._open) + 1):
                 if (answer := hints.read(sock.recv(hints.SIZE + 1))) and answer[0] in self._open:
                     place, sent = self._open.pop(answer[0])
-                    trip = time.monotonic() - sent
-                    place.round_trip = min(place.round_trip, trip) if place.answers_udp else trip
+                    self.note_round_trip(place, time.monotonic() - sent)
                     place.answers_udp = True
                     self._note(place, answer[1], sent)
 

@@ -1,10 +1,11 @@
 """Which mirrors are worth a connection in one race, by their hints."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
-from keelmirror.client.selection.endpoints import Endpoint
-from keelmirror.client.selection.hints import NEAR, HintSocket
+from msgspec import Struct
+
+from keelmirror.client.selection.endpoints import NEAR, NEIGHBOURS, Endpoint
 from keelmirror.wire.hints import Hint
 
 FIRST_WAVE = 8  # the first mirrors in line, which stand in every region
@@ -13,6 +14,11 @@ ALL_BUSY_AGAIN = 1.0  # for a download, since every question adds to the work th
 FIRST, LOST = 0.15, 0.35  # seconds of waiting for the first answer, and for the next
 BRIEF = 0.07  # and for all, where the caller can do without
 RECALL = 0.025  # seconds for which one question serves all downloads, and neighbours come first
+
+
+class AskHint(Struct):
+    place: Endpoint
+    over_tcp: bool = False
 
 
 class Survey:
@@ -25,7 +31,6 @@ class Survey:
 
     def __init__(
         self,
-        sock: HintSocket,
         places: Sequence[Endpoint],
         useful: Callable[[Hint], bool],
         *,
@@ -36,26 +41,32 @@ class Survey:
         """If it is `hasty` too, one region's answers will do: that may be cut off from the rest."""
         self._hasty, self._nearby_for = hasty, 0.0
         self._recall = 0.0  # for how long what other races have asked counts here too
-        self._socket, self._places, self._useful = sock, places, useful
+        self._places, self._useful = places, useful
         self.optional, self._repeated = optional, repeated
         self.began, self._widened = math.inf, 0.0
         self._asked: dict[Endpoint, float] = {}
+        self._first_asked: dict[Endpoint, float] = {}
         self._streamed: dict[Endpoint, float] = {}
         self.answers, self._answered = 0, 0.0
         self.promising: set[Endpoint] = set()
         self.futile: set[Endpoint] = set()
         self.busy: set[Endpoint] = set()  # of possible use, but overloaded
+        self.silent: dict[Endpoint, float] = {}  # each with when it was first asked
         self.pending = False  # whether answers are still worth waiting for
 
-    def widen(self, now: float) -> None:
-        """Ask all mirrors from now on, and not only the first wave."""
-        self._widened = min(self._widened, now)
-
-    def ask(self, now: float) -> None:
-        """Those whose turn it is. The longer no new mirror has answered, the more rarely."""
+    def update(self, now: float, *, widely: bool) -> list[AskHint]:
+        """Gives the questions that are due. `widely` is all mirrors, and not the first wave."""
         self.began = min(self.began, now)
+        if widely:
+            self._widened = min(self._widened, now)
+        due = self._due(now)
+        self._sort(now)
+        return due
+
+    def _due(self, now: float) -> list[AskHint]:
+        """The longer no new mirror has answered, the more rarely each is asked."""
         age, quiet, due = now - self.began, now - max(self.began, self._answered), []
-        all_busy = len(self.busy) == len(self._asked) > 0
+        all_busy = len(self.busy) == len(self._asked) > 1
         for rank, place in enumerate(self._places[: None if now >= self._widened else FIRST_WAVE]):
             if place.is_far and age < self._nearby_for:
                 continue
@@ -64,12 +75,12 @@ class Survey:
             again = max(again, ALL_BUSY_AGAIN) if all_busy and self._recall else again
             if now - self._asked.get(place, -math.inf) >= max(again, quiet / 3):
                 self._asked[place] = now
+                self._first_asked.setdefault(place, now)
                 if now - place.questioned >= self._recall:
-                    due.append(place)
-        self._socket.ask(due)
-        self._ask_over_tcp(now, age, quiet)
+                    due.append(AskHint(place))
+        return [*due, *self._due_over_tcp(now, age, quiet)]
 
-    def _ask_over_tcp(self, now: float, age: float, quiet: float) -> None:
+    def _due_over_tcp(self, now: float, age: float, quiet: float) -> Iterator[AskHint]:
         """Once for each mirror, and beyond the first wave only if hints are known to get through.
         The near ones that answer so are asked again.
         """
@@ -87,17 +98,17 @@ class Survey:
             if due:
                 self._streamed[place] = now
                 if now - place.streamed >= self._recall:
-                    self._socket.ask_over_tcp(place)
+                    yield AskHint(place, over_tcp=True)
 
     def _heard(self, place: Endpoint) -> Hint | None:
         return place.hint if place.hinted >= self.began - self._recall else None
 
-    def sort(self, now: float) -> None:
-        self._socket.read()
-        self.promising, self.futile, self.busy, silent = set(), set(), set(), []
-        for place in self._asked:
+    def _sort(self, now: float) -> None:
+        self.promising, self.futile, self.busy = set(), set(), set()
+        silent = self.silent = {}
+        for place, asked in self._first_asked.items():
             if not (hint := self._heard(place)):
-                silent.append(place)
+                silent[place] = asked
             elif not self._useful(hint):
                 self.futile.add(place)
             else:
@@ -125,13 +136,15 @@ class LoadSurvey(Survey):
     While most of the first wave is, the others are taken to be so too, until they are asked.
     """
 
-    def __init__(self, sock: HintSocket, places: Sequence[Endpoint]) -> None:
-        super().__init__(sock, [it for it in places if not it.ecosystem], lambda _: True)
+    def __init__(self, places: Sequence[Endpoint]) -> None:
+        mirrors = [it for it in places if not it.ecosystem]
+        near = [it for it in mirrors if not it.is_far][:NEIGHBOURS]  # also those at the line's end
+        super().__init__([*dict.fromkeys([*mirrors[:1], *near, *mirrors])], lambda _: True)
         self._widened, self._recall = math.inf, RECALL
         self._nearby_for = RECALL if sum(not it.is_far for it in self._places) > 1 else 0
 
-    def sort(self, now: float) -> None:
-        super().sort(now)
+    def _sort(self, now: float) -> None:
+        super()._sort(now)
         others = self._places[FIRST_WAVE:]
         self.promising.difference_update(others)  # they keep their place in line
         self.pending &= now < self.began + BRIEF

@@ -127,7 +127,7 @@ class Batch(Job):
             url, body = attempt.place.url, partial(link.with_nonce, ask, nonce)
             async with link.caller.open(url, messages.FETCH, body, patience=patience) as reply:
                 attempt.others += filter(None, [attempt.stream])
-                attempt.stream = reply.content
+                attempt.stream, attempt.is_opening = reply.content, True
                 async for arrived in read_frames(reply.content, patience, LIMITS):
                     was_done = self.done()
                     for kind, content in arrived:
@@ -143,6 +143,7 @@ class Batch(Job):
                             proved = True
                         else:
                             raise BadAnswer("an answer's frames are out of order")
+                    attempt.is_opening = not (says and proved)
                     attempt.has_won |= self.done() and not was_done
                     if downloads and not downloads.caches:
                         downloads.flush()

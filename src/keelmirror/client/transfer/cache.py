@@ -17,6 +17,7 @@ from keelmirror.blobs.packs import HEADER
 from keelmirror.blobs.spool import naming_disk_trouble
 from keelmirror.blobs.store import BlobStore, DiskTrouble, Spool
 from keelmirror.client.transfer.budget import FILES, Budget, Unit, remove_oldest
+from keelmirror.client.transfer.fetched_ahead import FetchedAhead
 from keelmirror.errors import BadAnswer
 from keelmirror.verify import digests
 
@@ -73,6 +74,7 @@ class Cache:
             reserve=budget.reserve,
             patience=_LOCK_SECONDS,
         )
+        self.ahead = FetchedAhead()
         self._used: set[bytes] = set()  # of which the store has not heard yet
         self._touch_due = 0.0
         self._to_erase: set[bytes] = (
@@ -118,9 +120,11 @@ class Cache:
                     raise DiskTrouble(f"{trouble}; TMPDIR has no room either") from None
             yield spool
 
-    def read(self, wanted: Sequence[bytes]) -> dict[bytes, bytes]:
+    def read(self, wanted: Sequence[bytes]) -> dict[bytes, Bytes]:
         """The small blobs that are here and intact."""
-        found, damaged = {}, []
+        found, damaged = self.ahead.take(wanted), []
+        if not (wanted := [it for it in wanted if it not in found]):
+            return found
         with suppress(DiskTrouble):
             for digest, frame in zip(wanted, self.store.frames(wanted), strict=True):
                 if frame is not None:
@@ -161,6 +165,7 @@ class Cache:
         """What cannot be erased now is tried again with each later call, and at the close."""
         if self.shared:
             self.shared.erase(revoked)
+        self.ahead.take(revoked)
         self._to_erase.update(revoked)
         with suppress(DiskTrouble):
             if (due := [*self._to_erase]) and len(self.store.missing(due)) < len(due):

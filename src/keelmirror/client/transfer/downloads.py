@@ -42,6 +42,10 @@ class Downloads(ABC):
     async def find(self, wanted: Sequence[Wanted]) -> None:
         """Take those that need no download. The fetcher looks for large files in the cache."""
 
+    def has_at_hand(self, wanted: Sequence[Wanted]) -> bool:
+        """Whether it lacks none of these, once it has taken what needs no wait."""
+        return False
+
     @abstractmethod
     def add(self, wanted: Wanted, content: Bytes | Path) -> None:
         """Take what has just been checked against its digest."""
@@ -86,6 +90,8 @@ class CachedDownloads(Downloads):
             self._held[wanted.digest] = content if self._keep else None
             return
         self._held[wanted.digest] = content
+        if not self._keep:
+            self._cache.ahead.put(wanted.digest, content)
         self._unsaved.append((wanted.digest, content))
         self._unsaved_bytes += len(content)
         if self._unsaved_bytes > FLUSH_BYTES:
@@ -108,7 +114,14 @@ class CachedDownloads(Downloads):
             if frame is not None:
                 self._held[digest] = _Mapped(frame)
 
+    def has_at_hand(self, wanted: Sequence[Wanted]) -> bool:
+        self._find_small([*filter(self.lacks, wanted)])
+        return not any(map(self.lacks, wanted))
+
     async def find(self, wanted: Sequence[Wanted]) -> None:
+        self._find_small(wanted)
+
+    def _find_small(self, wanted: Sequence[Wanted]) -> None:
         if not (small := [it.digest for it in wanted if it.size <= INLINE_LIMIT]):
             return
         if not self._keep:

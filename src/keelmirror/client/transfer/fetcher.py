@@ -33,9 +33,9 @@ MANIFEST_SECONDS = 3.0  # a large file can do without its chunk hashes
 
 
 def _split(items: Sequence[T], connections: int = 1) -> list[Sequence[T]]:
-    """Into batches of even size."""
+    """Into batches of even size, so that the first items come first."""
     count = max(-(-len(items) // BATCH), min(connections, len(items) // 2))
-    return [items[len(items) * n // count : len(items) * (n + 1) // count] for n in range(count)]
+    return [items[n::count] for n in range(count)]
 
 
 async def _each(items: Sequence[T], work: Callable[[T], Awaitable[None]], at_once: int) -> None:
@@ -54,6 +54,18 @@ async def _each(items: Sequence[T], work: Callable[[T], Awaitable[None]], at_onc
         for task in workers:
             task.cancel()
     return None
+
+
+class _Part:
+    """One request's share of a call's prefixes."""
+
+    def __init__(self, keys: Sequence[bytes]) -> None:
+        self.keys, self.proved, self.ended = keys, asyncio.Event(), asyncio.Future[None]()
+
+    def end(self) -> None:
+        self.proved.set()
+        if not self.ended.done():
+            self.ended.set_result(None)
 
 
 class SharedSmallFiles(Protocol):
@@ -80,7 +92,7 @@ class Fetcher:
         self._third_parties = [Endpoint(url, ecosystem=name) for name, url in sources]
         self.questions = Questions(link, self._sources, self._third_parties)
         self._listings: dict[bytes, Answer] = {}
-        self._underway: dict[bytes, asyncio.Event] = {}  # prefixes that some call is fetching
+        self._underway: dict[bytes, _Part] = {}  # prefixes that some call is fetching
         self._ahead: set[asyncio.Task[None]] = set()
         self.large = LargeFiles(link, self._sources, cache, self._places, is_allowed)
 
@@ -108,7 +120,9 @@ class Fetcher:
         if patience.gave_up:
             return
         race = self._link.download(batch, places, patience.timeout)
-        if await race.run(wasted=patience.wasted, call=patience):
+        with self.large.turns.batch():
+            is_done = await race.run(wasted=patience.wasted, call=patience)
+        if is_done:
             patience.wasted = 0
         else:
             patience.give_up(race.trouble())
@@ -133,8 +147,10 @@ class Fetcher:
         facts, findings = self._link.facts, evidence.findings
         lacking = [key for key in dict.fromkeys(prefixes) if not evidence.usable(findings.get(key))]
         shares = bool(downloads and downloads.caches)
-        if self._underway and shares:
-            await self._await_others(lacking, patience)
+        if self._underway and (shares or (evidence.use_facts and not downloads)):
+            seconds = patience.optional_seconds()
+            if not await self.await_others(lacking, seconds, files=shares):
+                patience.wasted += seconds
         if evidence.use_facts:
             known = {key: found for key in lacking if (found := facts.get(key))}
             findings.update(known)
@@ -142,12 +158,13 @@ class Fetcher:
         for key in lacking:
             findings.pop(key, None)
 
-        def go_ahead(entries: list[Entry]) -> None:
-            if downloads:
-                self._go_ahead(entries, evidence, patience, downloads)
+        async def run(part: _Part) -> None:
+            def go_ahead(large: list[Entry]) -> None:
+                part.proved.set()
+                if downloads:
+                    self._go_ahead(large, evidence, patience, downloads)
 
-        async def run(part: tuple[Sequence[bytes], asyncio.Event]) -> None:
-            keys, ended = part
+            keys = part.keys
             files = {it for it in keys if downloads and downloads.expects(it)}
             files = {it for it in files if not (self.shared or facts.familiar(it))}
             batch = Batch(
@@ -159,32 +176,42 @@ class Fetcher:
             )
             places = in_order(self._link.mirrors, self._third_parties if files else ())
             await self._run(batch, places, patience)
-            ended.set()
+            part.end()
 
         connections = self._connections(downloads, len(lacking))
-        parts = [(keys, asyncio.Event()) for keys in _split(lacking, connections)]
-        mine = {key: ended for keys, ended in parts for key in keys} if shares else {}
+        parts = [*map(_Part, _split(lacking, connections))]
+        mine = {key: part for part in parts for key in part.keys} if shares else {}
         self._underway.update(mine)
         try:
             await _each(parts, run, max(connections, PARALLEL_BATCHES))
         finally:
-            for key, ended in mine.items():
-                ended.set()
-                if self._underway.get(key) is ended:
+            for key, part in mine.items():
+                part.end()
+                if self._underway.get(key) is part:
                     del self._underway[key]
         if lacking:
             self._forget_old_listings()
         return all(key in findings for key in lacking)
 
-    async def _await_others(self, prefixes: list[bytes], patience: Patience) -> None:
-        """Until the calls that are bringing these into the cache have done so."""
+    async def await_others(self, prefixes: list[bytes], seconds: float, *, files: bool) -> bool:
+        """Until the calls that are bringing these into the cache have their proofs, and `files`.
+        False if that takes too long.
+        """
         keys = (key[:length] for key in prefixes for length in (None, RELEASE_BYTES))
+        parts = {key: self._underway[key] for key in keys if key in self._underway}
+        if not parts:
+            return True
         try:
-            async with asyncio.timeout(seconds := patience.optional_seconds()):
-                for event in {self._underway[key] for key in keys if key in self._underway}:
-                    await event.wait()
+            async with asyncio.timeout(seconds):
+                for key, part in parts.items():
+                    await part.proved.wait()
+                    found = self._link.facts.get(key) if files else None
+                    for leaf in found.leaves if found else ():
+                        if type(leaf) is Entry and leaf.size <= INLINE_LIMIT:
+                            await self._cache.ahead.arrival(leaf.digest, part.ended)
         except TimeoutError:
-            patience.wasted += seconds
+            return False
+        return True
 
     def _forget_old_listings(self) -> None:
         count = sum(len(answer.leaves) + 1 for answer in self._listings.values())
@@ -250,7 +277,7 @@ class Fetcher:
                 downloads.report(1, 0)
 
         async def into_memory(each: Wanted) -> None:
-            async with self.large.turn_of(each):
+            async with self.large.turns.take(each.size):
                 if worthwhile():
                     arrived(each, await self.large.in_memory(each, patience, downloads.report))
 

@@ -5,11 +5,12 @@ import mmap
 import os
 import time
 import weakref
+from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, ExitStack, nullcontext, suppress
 from itertools import pairwise
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 from urllib.parse import quote
 
 from keelmirror.blobs.store import DiskTrouble, Spool
@@ -38,10 +39,11 @@ BEHIND_CHUNKS = 4
 BRISK = 1.0  # seconds for a chunk, beyond which more connections are no help
 SLOW_SECONDS = 60.0
 LANE_BYTES = 2 << 20  # of a file in memory, for each connection
-MEMORY_LANES, MEMORY_CONNECTIONS = 8, 24  # for one such file, and about for all
+MEMORY_LANES, MEMORY_CONNECTIONS = 8, 16  # for one such file, and for all
 NEAR_FILES = 4  # so that one miss holds up no other file
 MEMORY_FILE_BYTES = 64 << 20
 MEMORY_BYTES = 128 << 20  # of all such files, until their receivers have let them go
+MEMORY_SECONDS = 1.0  # for which a file waits for that, before it takes the way over the disk
 
 
 class Lanes:
@@ -55,7 +57,7 @@ class Lanes:
 
 
 class _FileJob(Job):
-    is_large = True
+    is_large, resumes = True, False
 
     def __init__(
         self,
@@ -109,6 +111,7 @@ class MemoryDownload(_FileJob):
 
     content: memoryview | None = None
     failed = False
+    turns: ConnectionTurns  # for all its connections but the first
 
     def done(self) -> bool:
         return self.failed or self.content is not None
@@ -140,9 +143,23 @@ class MemoryDownload(_FileJob):
 
         count = min(lanes_for(size), self._link.width(attempt.place))
         cuts = [size * number // count for number in range(count + 1)]
-        lanes = [asyncio.create_task(lane(*span)) for span in pairwise(cuts)]
+        spans = deque(pairwise(cuts))
+
+        async def work(*, in_turn: bool) -> None:
+            async with self.turns.take(size) if in_turn else nullcontext():
+                waiting.discard(asyncio.current_task())
+                while spans:
+                    await lane(*spans.popleft())
+                while waiting:
+                    waiting.pop().cancel()
+
+        lanes = [asyncio.create_task(work(in_turn=bool(it))) for it in range(count)]
+        waiting: set[Any] = set(lanes)
         try:
-            await asyncio.gather(*lanes)
+            await asyncio.wait(lanes, return_when=asyncio.FIRST_EXCEPTION)
+            for task in lanes:
+                if task.done() and not task.cancelled():
+                    task.result()
             await asyncio.to_thread(digests.check, view := memoryview(buffer), self._entry.digest)
             self.content = view
         except BadAnswer:
@@ -178,7 +195,7 @@ class Download(_FileJob):
         self._has_tried = False
         self._chunks, self._is_allowed = chunks, is_allowed
         if chunks:
-            self.step_bytes = min(entry.size, LANES * CHUNK)
+            self.step_bytes, self.resumes = min(entry.size, LANES * CHUNK), True
         self._spools = ExitStack()
         self.spool = (
             self._spools.enter_context(cache.spool(entry.digest, entry.size)) if chunks else None
@@ -381,7 +398,7 @@ class LargeFiles:
     ) -> None:
         self._is_allowed, self._lanes = is_allowed, Lanes()
         self._link, self._sources, self._cache, self._places = link, sources, cache, places
-        self._turns = ConnectionTurns(MEMORY_CONNECTIONS)
+        self.turns = ConnectionTurns(self._connections)
         self._running: dict[bytes, tuple[Download, asyncio.Task[str]]] = {}
         self._in_memory: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
 
@@ -393,18 +410,21 @@ class LargeFiles:
         if self.site:
             await self.site.close()
 
-    def turn_of(self, entry: Entry | Blob) -> AbstractAsyncContextManager[None]:
+    def _connections(self) -> int:
         """From a mirror that is near, only a few files travel at once."""
-        is_near = self._link.width(self._places([entry])[0]) == 1
-        share = MEMORY_CONNECTIONS // NEAR_FILES if is_near else lanes_for(entry.size)
-        return self._turns.take(share, entry.size)
+        return min(max(self._link.width(self._places([])[0]), NEAR_FILES), MEMORY_CONNECTIONS)
 
     async def in_memory(
         self, entry: Entry | Blob, patience: Patience, report: Progress
     ) -> memoryview | None:
         """A verified file, unless it is too large for that or anything goes wrong."""
-        if entry.size > min(MEMORY_FILE_BYTES, MEMORY_BYTES - sum(self._in_memory.values())):
+        if entry.size > MEMORY_FILE_BYTES:
             return None
+        deadline = time.monotonic() + MEMORY_SECONDS
+        while entry.size > MEMORY_BYTES - sum(self._in_memory.values()):
+            if time.monotonic() > deadline:
+                return None
+            await asyncio.sleep(0.005)
         if shared := self.shared:  # what that lacks is left to a Download, which shares it
             if content := await shared.whole(entry):
                 self._in_memory[content.obj] = entry.size
@@ -413,6 +433,7 @@ class LargeFiles:
         if self.site and self.site.shares(entry):
             return None
         job = MemoryDownload(self._link, self._sources, entry, report)
+        job.turns = self.turns
         self._in_memory[job] = entry.size
         race = self._link.download(job, self._places([entry]), patience.timeout)
         if not await race.run(wasted=patience.wasted, call=patience):

@@ -7,11 +7,12 @@ With `trust-clock`, a mirror's or a third party's unsigned date will do.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Sequence
 
 from keelmirror.client.freshness import installs
-from keelmirror.client.freshness.link import BRIEFLY, Link, Until, ends_by, stale
+from keelmirror.client.freshness.link import BRIEFLY, HOPELESS, Link, Until, ends_by, stale
 from keelmirror.client.selection.endpoints import Endpoint, in_order
 from keelmirror.client.selection.jobs import Attempt
 from keelmirror.client.selection.race import Race
@@ -48,16 +49,21 @@ class Questions:
         """As `Link.fresh_head`, and only once the install that `began` then has its answer."""
         link = self._link
         link.reload()
-        if link.answered >= began or link.trusted.staleness(link.trusted.head):
-            head = await link.fresh_head(since, deadline, record_bytes)
-            if link.answered >= began:
-                return head
-        self._record_bytes = max(self._record_bytes, record_bytes)
-        if not await self.answered(began, max(deadline, time.monotonic() + BRIEFLY)):
-            reason = link.trusted.staleness(link.trusted.head) or UNANSWERED
-            trouble = self._race.trouble() if self._race else ""
-            raise stale("; ".join(filter(None, (reason, trouble))))
-        return await link.fresh_head(since, deadline, record_bytes)
+        trusted, deadline = link.trusted, max(deadline, time.monotonic() + BRIEFLY)
+        while True:
+            if link.answered >= began or trusted.staleness(trusted.head):
+                head = await link.fresh_head(since, deadline, record_bytes)
+                if link.answered >= began:
+                    return head
+            self._record_bytes = max(self._record_bytes, record_bytes)
+            # The time is of no use with a stale beat, and it is `Link` that looks for a new one.
+            expiry = time.monotonic() + max(trusted.fresh_for(trusted.head), BRIEFLY)
+            if await self.answered(began, until := min(deadline, expiry)):
+                continue
+            if until == deadline or time.monotonic() < until:  # or else every mirror has refused
+                reason = trusted.staleness(trusted.head) or UNANSWERED
+                trouble = self._race.trouble() if self._race else ""
+                raise stale("; ".join(filter(None, (reason, trouble))))
 
     async def answered(self, began: int, deadline: float) -> bool:
         """Whether that install has its answer by a (monotonic) deadline."""
@@ -80,7 +86,7 @@ class Questions:
                 await self._sources.ask_date(attempt)
             else:
                 if not link.trusts_dates:  # a download's nonce may be on its way
-                    await link.nonces.answer_of(attempt.place)
+                    await link.nonces.answer_of(attempt)
                 if not job.done():
                     await link.ask_head(attempt, record_bytes=record_bytes)
                 if not job.done():
@@ -93,9 +99,8 @@ class Questions:
         def useful(hint: Hint) -> bool:
             return link.trusts_dates or hint.busy or link.tells_time(hint)
 
-        survey = Survey(link.hints, mirrors, useful, repeated=link.is_resting())
+        survey = Survey(mirrors, useful, repeated=link.is_resting())
         places = in_order(mirrors, self._third_parties if link.trusts_dates else ())
-        race = self._race = Race(
-            job, places, link.timeout, link.hedging, survey, link.nonces.adopt, link.probes
-        )
-        return await link.run_in_full(race, None) or not race.is_turned_away()
+        race = self._race = link.search(job, places, link.timeout, survey)
+        hopeless = math.inf if link.trusts_dates else HOPELESS  # the next race has new hints
+        return await link.run_in_full(race, hopeless) or not race.is_turned_away()

@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping, Sequence
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
@@ -55,6 +56,7 @@ RETRY_SECONDS = 0.05
 LOOK_SECONDS = 0.5  # a request that takes longer asks whether another replica leads by now
 SPREAD_SECONDS = 2
 LANES = 3  # batches on their way at once
+RENEW_AGES = 5  # of `max-age`. Replicas collect unpublished bytes after 40 at the earliest
 UPLOAD_ATTEMPTS = 5
 BODY_PART = 16 << 10
 SHOWN = 20
@@ -303,7 +305,19 @@ class Writer:
             entry, content, attachments, *_ = batch.items[position]
             sources[entry.blob] = content
             sources.update((Blob.of(each), each) for each in attachments)
-        await self._send_blobs(url, sources, sent)
+        renewing = asyncio.create_task(self._renew(url, batch))
+        try:
+            await self._send_blobs(url, sources, sent)
+        finally:
+            await cancel([renewing])
+
+    async def _renew(self, url: str, batch: "_Batch") -> None:
+        """A preview keeps what has been uploaded from being collected."""
+        while True:
+            await asyncio.sleep(RENEW_AGES * self._config.max_age)
+            with suppress(*NODE_FAILURES):
+                async with _Attempts(self.timeout) as own:  # it is no progress of the upload
+                    await self._send(url, Write(batch.ops(), preview=True), own)
 
     async def _send_blobs(
         self, url: str, sources: Mapping[Blob, Source], sent: Callable[[int], None]

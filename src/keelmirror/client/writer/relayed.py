@@ -21,6 +21,8 @@ DIRECT_SECONDS = 2.0  # of failing directly before a tunnel is tried, and betwee
 class RelayedPool(Pool):
     """A relay is shown only the token's reading form. TLS runs from end to end."""
 
+    keeps_handshakes = False
+
     def __init__(self, config: ClientConfig) -> None:
         super().__init__(config.ca)
         self._replicas = [peer.url for peer in config.authorities]

@@ -62,6 +62,11 @@ async def save_stops(
     unknown = [it.digest for it in saved.outcome.unread_bytes if it.kind == "unknown"]
     if unknown and not preview:
         saved = saved._replace(sought=await _seek(config, home, unknown))
+    if not preview and any(it.kind == "layer" for it in saved.outcome.unread_bytes):
+        from keelmirror.client.writer.layers import stop_other_compressions
+
+        outcome = await stop_other_compressions(writer, config, home, ops, saved.outcome)
+        saved = saved._replace(outcome=outcome)
     return saved
 
 

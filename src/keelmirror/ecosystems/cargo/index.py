@@ -1,5 +1,6 @@
 """A crate's file in an index: one line of JSON for each version."""
 
+import re
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -18,7 +19,7 @@ from keelmirror.ecosystems.listing import (
     UpstreamListing,
     encode_json,
 )
-from keelmirror.ecosystems.upstream import MALFORMED, usable_hashes
+from keelmirror.ecosystems.upstream import MALFORMED
 
 LINES = "lines"  # the key under which a stored page has upstream's text
 
@@ -33,6 +34,7 @@ class IndexLine(msgspec.Struct):
     pubtime: Any = None
 
 
+_SHA256 = re.compile("[0-9a-fA-F]{64}")
 _decode = msgspec.json.Decoder(IndexLine).decode
 
 
@@ -52,7 +54,7 @@ def usable_lines(project: str, lines: Iterable[str]) -> Iterator[tuple[str, Inde
 
 
 def hashes_of(line: IndexLine) -> dict[str, str]:
-    return usable_hashes({"sha256": line.cksum})
+    return {"sha256": line.cksum.lower()} if _SHA256.fullmatch(line.cksum) else {}
 
 
 def read_listing(project: str, url: str, document: Table) -> UpstreamListing:

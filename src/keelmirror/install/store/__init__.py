@@ -1,4 +1,4 @@
-"""Packages, by their archives' digests. Plain tarballs stay as they came, and others are unpacked.
+"""Packages, by their archives' digests. Plain archives stay as they came, and others are unpacked.
 
 Nothing here is synced, and nothing is believed: every byte is checked before each use, or before a
 spare folder is made of it. That one check covers edits through a tree's links, power cuts, and
@@ -23,7 +23,7 @@ from keelmirror.disk import locked
 from keelmirror.ecosystems.archive_files import pieces_of
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
-from keelmirror.install.store import files, tarballs
+from keelmirror.install.store import files, packed
 from keelmirror.install.store.package import (
     UNFINISHED,
     Package,
@@ -71,6 +71,11 @@ class Store:
         self.to_erase: list[bytes] = []  # on leaving, unless another install is in it then
         self.unpacked: list[Package] = []  # which count towards the estimate on leaving
         self.keeps_reserve = False
+        self.stamp_key = b""  # with one, linking adds up the stamps of folders
+
+    @property
+    def folder(self) -> str:
+        return self._folder
 
     def __enter__(self) -> Self:
         try:
@@ -142,13 +147,20 @@ class Store:
         self, digests: Collection[bytes], algorithms: Mapping[bytes, Collection[str]] = {}
     ) -> dict[bytes, Package]:
         """Those that are here, and just as they were stored. An unpacked one may lack hashes."""
-        spares = self.spares.take(digests, self.spares_go_to) if self.spares else []
+        spares = self.spares.take(digests, self.spares_go_to, self.stamp_key) if self.spares else []
         found: dict[bytes, Package] = {it.digest: it for it in spares}
         if others := {it: algorithms.get(it, ()) for it in digests if it not in found}:
-            found |= {it.digest: it for it in tarballs.load(self._folder, others)}
+            found |= {it.digest: it for it in packed.load(self._folder, others)}
         packages = [it for digest in digests if digest not in found and (it := self._load(digest))]
+        # One without files only keeps an sdist's place, whose bytes may be a tarball of npm's too.
+        packages = [it for it in packages if any(part.paths for part in it.table.parts)]
         spoiled = self._spoiled(packages)
         return found | {it.digest: it for it in packages if it not in spoiled}
+
+    def expect(self, digests: Collection[bytes]) -> None:
+        """These are about to be looked for."""
+        if self.spares and self.spares_go_to:
+            self.spares.gather(digests, f"{self._folder}/{SPARES}", self.spares_go_to)
 
     def _spoiled(self, packages: Iterable[Package]) -> set[Package]:
         checks = [(it, check) for it in packages for check in it.checks()]
@@ -166,8 +178,8 @@ class Store:
         with self.spares.making:
             if self.spares.installs:
                 return
-            tarball = next(tarballs.load(self._folder, {use.digest: use.algorithms}), None)
-            if not (package := tarball or self._load(use.digest)):
+            archive = next(packed.load(self._folder, {use.digest: use.algorithms}), None)
+            if not (package := archive or self._load(use.digest)):
                 return
             discard(folder := f"{self._folder}/{SPARES}/{use.digest.hex()}")
             with suppress(FileNotFoundError):
@@ -204,11 +216,11 @@ class Store:
             sources = {
                 it: (it.digest, Table(Target.of(it), {}), _view(content), algorithms)
                 for it, content, algorithms in archives
-                if it.ecosystem == "npm"
+                if it.ecosystem in ("npm", "pypi")
             }
-            found = dict(zip(sources, tarballs.add(self._folder, [*sources.values()]), strict=True))
+            found = dict(zip(sources, packed.add(self._folder, [*sources.values()]), strict=True))
         except OSError as error:
-            raise store_error(f"store tarballs in {self._folder}", error) from None
+            raise store_error(f"store archives in {self._folder}", error) from None
         return [found.get(it[0]) or self.unpack(*it) for it in archives]
 
     def unpack(
@@ -226,33 +238,47 @@ class Store:
         except OSError as error:
             raise store_error(f"store {entry.filename} in {self._folder}", error) from None
 
-    def link(self, jobs: Sequence[tuple[Package, Placement, str]]) -> None:
-        """Put each package's files in a folder, which is made if need be."""
-        moves, placings = [], []
-        for package, placement, to in jobs:
+    def link(self, jobs: Sequence[tuple[Package, Placement, str]]) -> list[tuple[int, int]]:
+        """Put each package's files in a folder, which is made if need be.
+
+        Gives for each job that folder's inode, or else 0, and the terms of its stamp for them.
+        """
+        moves, placings, stamps = [], [], [(-1, 0)] * len(jobs)
+        for at, (package, placement, to) in enumerate(jobs):
             package.placements.append(placement)
             if spare := package.take_spare(placement):
-                moves.append(files.Move(spare, os.fsencode(to.rstrip("/"))))
+                moves.append(files.Move(spare[0], os.fsencode(to.rstrip("/"))))
+                stamps[at] = spare[1:]
             else:
-                placings += [(package, it) for it in package.placings(placement, to, self._mode)]
+                parts = package.placings(placement, to, self._mode, self.stamp_key)
+                placings += [(at, it) for it in parts]
         try:
             self._in_batches(files.move_folders, moves)
         except OSError:
             raise StoreChanged from None  # without spares, any lasting trouble gets its name
         try:
-            changed = self._in_batches(files.link_files, [placing for _, placing in placings])
+            results = self._in_batches(files.link_files, [placing for _, placing in placings])
         except OSError as error:
             raise KeelError(
                 f"cannot fill {os.fsdecode(error.filename or 'the tree')}: {error.strerror}"
             ) from None
+        copied_late = set()
+        for (at, _), placed in zip(placings, results, strict=True):
+            package = jobs[at][0]
+            if not placed:
+                package.check_unplaced(are_all=True)  # which names the file
+                raise StoreChanged(package)
+            changed, inode, terms = placed
+            stamps[at] = stamps[at][0] and inode, (stamps[at][1] + terms) % (1 << 64)
+            if changed > package.known_at - CLOCK_STEP_NS:
+                copied_late.add(package)
+        for package, _, _ in jobs:
+            package.check_unplaced()
         # What another tree has a link to could be edited between its check and its copy.
-        for package in {
-            package
-            for (package, _), at in zip(placings, changed, strict=True)
-            if at > package.known_at - CLOCK_STEP_NS
-        }:
+        for package in copied_late:
             if not package.is_sound():
                 raise StoreChanged(package)
+        return stamps
 
     def add_entries(self, entries: list[files.NewEntry]) -> None:
         """Make a tree's own links and commands, on the same threads."""
@@ -274,7 +300,7 @@ class Store:
         return {it: table.archive for it in digests if (table := self._table(it))}
 
     def _table(self, digest: bytes) -> Table | None:
-        if table := tarballs.header_of(tarballs.path_of(self._folder, digest)):
+        if table := packed.header_of(packed.path_of(self._folder, digest)):
             return table
         return package.table if (package := self._load(digest)) else None
 
@@ -288,7 +314,7 @@ class Store:
         return self._discard([it for digest in digests for it in self._folders(digest.hex())])
 
     def _folders(self, name: str) -> list[str]:
-        return [f"{self._folder}/{it}" for it in (f"{SPARES}/{name}", name, name + tarballs.SUFFIX)]
+        return [f"{self._folder}/{it}" for it in (f"{SPARES}/{name}", name, name + packed.SUFFIX)]
 
     def discard_spares(self) -> bool:
         """Likewise."""
@@ -297,15 +323,20 @@ class Store:
     def units(self) -> Iterator[Unit]:
         """For the disk budget. Spares, and what a kill left unfinished, are the first to go."""
         spares, spare_bytes = {*self._names(SPARES)}, 0
-        for name in self._names():
+        for name in (names := {*self._names()}):
             folder = f"{self._folder}/{name}"
             with suppress(FileNotFoundError):
-                if _STORED.fullmatch(name) and name.endswith(tarballs.SUFFIX):
-                    table, it = tarballs.header_of(folder), os.lstat(folder)
+                if _STORED.fullmatch(name) and name.endswith(packed.SUFFIX):
+                    table, it = packed.header_of(folder), os.lstat(folder)
                     erase = partial(self._discard, self._folders(name[:64]))
                     shown, used = (str(table.archive), it.st_mtime) if table else (name, 0)
-                    yield Unit(KIND, shown, it.st_size + 2048, used, erase)
+                    beside = (
+                        _measure(folder.removesuffix(packed.SUFFIX))[1] if name[:64] in names else 0
+                    )
+                    yield Unit(KIND, shown, it.st_size + 2048 + beside, used, erase)
                     spare_bytes += table.size if table and name[:64] in spares else 0
+                elif name + packed.SUFFIX in names:  # which it goes with
+                    continue
                 elif name.startswith(UNFINISHED) or _STORED.fullmatch(name):
                     erase = partial(self._discard, self._folders(name))
                     yield (unit := Unit(KIND, *_measure(folder), erase))

@@ -58,13 +58,19 @@ class Placing(NamedTuple):
     to: bytes
     paths: bytes  # with a zero byte between them. An empty one leaves its file out
     actions: bytes  # LINK, COPY or COPY_EXECUTABLE for each
-    tar: bytes = b""  # which has the files in place of the folder
-    members: bytes = b""  # their offsets in it and sizes, in 8 bytes each, and which are executable
+    archive: Content = b""  # which has the files in place of the folder
+    members: bytes = b""  # their spans in it, of 40 bytes each, and which are executable
+    key: bytes = b""  # if the files are to be stamped
 
     @property
     def cost(self) -> int:
         count = len(self.actions)
-        return count + sum(memoryview(self.members[8 * count : 16 * count]).cast("Q")) // FILE_COST
+        return count + sum(memoryview(self.members)[: 40 * count].cast("Q")[2::5]) // FILE_COST
+
+
+# A ctime, or a sum of them. Then the inode of the job's folder and the terms of the stamp for what
+# the job has put there, or zeros: only the twins add those up.
+Placed = tuple[int, int, int]
 
 
 class Move(NamedTuple):
@@ -149,13 +155,14 @@ def _is_sound(
 
 
 @twinned
-def link_files(jobs: tuple[Placing, ...]) -> list[int]:
+def link_files(jobs: tuple[Placing, ...]) -> list[Placed | None]:
     """A file that some tree has a link to already is copied, so that no two trees share one.
 
-    Returns for each job the newest ctime of the files that it copied, in nanoseconds, or 0.
+    The ctime is the newest of the files that a job has copied, in nanoseconds, or 0. A job whose
+    archive is damaged gives None.
     """
     with _one_thread:
-        return [_place(*job[:4]) for job in jobs]  # only the twins open a tar
+        return [(_place(*job[:4]), 0, 0) for job in jobs]  # only the twins open an archive
 
 
 def _place(folder: bytes, to: bytes, paths: bytes, actions: bytes) -> int:
@@ -181,17 +188,17 @@ def _place(folder: bytes, to: bytes, paths: bytes, actions: bytes) -> int:
 
 
 @twinned
-def stamp_files(jobs: tuple[Placing, ...]) -> list[int]:
+def stamp_files(jobs: tuple[Placing, ...]) -> list[Placed]:
     """For each job, the sum of the ctimes of the files and folders that it has made, or 0."""
     with _one_thread:
-        return [_stamp(job.to, job.paths) for job in jobs]
+        return [(_stamp(job.to, job.paths), 0, 0) for job in jobs]
 
 
 @twinned
-def renew_files(jobs: tuple[Placing, ...]) -> list[int]:
+def renew_files(jobs: tuple[Placing, ...]) -> list[Placed]:
     """As `stamp_files`, and then each file gets the current time."""
     with _one_thread:
-        return [_renew(job.to, job.paths) for job in jobs]
+        return [(_renew(job.to, job.paths), 0, 0) for job in jobs]
 
 
 def _renew(to: bytes, paths: bytes) -> int:

@@ -81,6 +81,7 @@ class Package:
         self.is_new = False  # this install has written its files
         self.placements: list[Placement] = []  # so far, like the next
         self.paths_read: set[str] = set()
+        self.starts_read: set[tuple[str, bytes]] = set()
 
     @classmethod
     def load(cls, folder: str, digest: bytes) -> Self | None:
@@ -141,7 +142,8 @@ class Package:
             deadline = time.monotonic() + _LOCK_SECONDS
             with locked(Path(os.path.dirname(folder), "replacing.lock"), deadline=deadline):
                 # Another run may be placing a sound one, which therefore stays.
-                if (other := self.load(folder, self.digest)) and other.is_sound():
+                other, own = self.load(folder, self.digest), self.table.archive.ecosystem
+                if other and other.table.archive.ecosystem == own and other.is_sound():
                     other.hashes.update(self.hashes)
                     replace_file(Path(folder, TABLE), other.table.sealed(), sync=False, mode=0o666)
                 else:
@@ -166,12 +168,16 @@ class Package:
     def is_sound(self) -> bool:
         return all(files.check_files(tuple(self.checks())))
 
-    def take_spare(self, placement: Placement) -> bytes | None:
-        """A folder that has just those files, and is the caller's to move."""
+    def take_spare(self, placement: Placement) -> tuple[bytes, int, int] | None:
+        """A folder that has just those files and is the caller's to move, with its inode and the
+        terms of its stamp, as in `Placed`.
+        """
         return None
 
-    def placings(self, placement: Placement, to: str, mode: int) -> Iterator[Placing]:
-        """`mode` is what the umask leaves now.
+    def placings(
+        self, placement: Placement, to: str, mode: int, key: bytes = b""
+    ) -> Iterator[Placing]:
+        """`mode` is what the umask leaves now, and `key` that of the stamps.
 
         Only a new package is linked. A file that has been in a tree may keep that tree's owner,
         access lists and open descriptors, which no check of its bytes shows.
@@ -185,10 +191,13 @@ class Package:
             if placement.skip or placement.source:
                 paths = _chosen(paths, placement)
             if paths.strip(b"\0") or not number:
-                yield self._placing(number, os.fsencode(to), paths, bytes(actions))
+                yield self._placing(number, os.fsencode(to), paths, bytes(actions), key)
 
-    def _placing(self, number: int, to: bytes, paths: bytes, actions: bytes) -> Placing:
+    def _placing(self, number: int, to: bytes, paths: bytes, actions: bytes, key: bytes) -> Placing:
         return Placing(self._folder_of(number), to, paths, actions)
+
+    def check_unplaced(self, *, are_all: bool = False) -> None:
+        """Raises KeelError if a file that no placing has had is damaged in the archive."""
 
     def release(self) -> None:
         """Free what it has in memory of its files."""
@@ -266,6 +275,11 @@ class Package:
         with open(self.path(path), "rb", buffering=0) as file:
             return file.read()
 
+    def starts_with(self, path: str, start: bytes) -> bool:
+        self.starts_read.add((path, start))
+        with open(self.path(path), "rb") as file:
+            return file.read(len(start)) == start
+
     def _attached(self, name: str) -> str:
         return f"{self.folder}/attached-{name.replace('/', '-')}"
 
@@ -283,7 +297,8 @@ class Package:
         )
         table = Table(self.table.archive, {})
         try:
-            return Package.write(self._attached(name), self.digest, table, archive)
+            os.makedirs(os.path.dirname(folder := self._attached(name)), exist_ok=True)
+            return Package.write(folder, self.digest, table, archive)
         except OSError as error:
             raise store_error(f"write to {self.folder}", error) from None
 
@@ -311,10 +326,10 @@ def _chosen(paths: bytes, placement: Placement) -> bytes:
     source = placement.source and f"{placement.source.rstrip('/')}/"
     skip, folders = set(placement.skip), tuple(it for it in placement.skip if it.endswith("/"))
     if not (source or folders) and len(skip) < 10:
-        paths = b"\0%s\0" % paths
+        joined = b"\0%s\0" % paths
         for name in skip:
-            paths = paths.replace(b"\0%s\0" % name.encode(errors="surrogatepass"), b"\0\0")
-        return paths[1:-1]
+            joined = joined.replace(b"\0%s\0" % name.encode(errors="surrogatepass"), b"\0\0")
+        return joined[1:-1] if len(joined) < len(paths) + 2 else paths
     return "\0".join(
         [
             ""
@@ -347,6 +362,6 @@ def remove(folder: str) -> None:
     import shutil
 
     try:
-        os.unlink(folder)  # a tarball
+        os.unlink(folder)  # an archive
     except OSError:
         shutil.rmtree(folder, ignore_errors=True)

@@ -22,8 +22,12 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 
 if TYPE_CHECKING:
+    from keelmirror.client.client import Client
+    from keelmirror.ecosystems.archive_files import ArchiveFiles
     from keelmirror.ecosystems.listing import Offer
     from keelmirror.ecosystems.pins import Holding
+    from keelmirror.install.gated import GatedRunner
+    from keelmirror.install.relay import Relay
     from keelmirror.verify.leaves import Entry
 
 STAGING = ".keel-staging"  # the folder in a tree's root in which its changes are prepared
@@ -57,8 +61,11 @@ class InstallRequest(NamedTuple):
         frozenset()
     )  # optional releases that the catalog lacks, as package URLs
     afresh: bool = False  # no receipt counts, so every package is laid again
+    has_changed: bool = False  # so a tree is read before the plan, and not beside the verdict
     is_home_full: bool = False  # so packages are unpacked beside the tree, and not kept
     is_repeated: bool = False  # a command has failed, and what was in its way is set aside
+    has_begun: bool = False  # the scripts that come before any change of the tree have run
+    lockfiles: Mapping[str, Sequence[str]] = {}  # the names that each ecosystem's can have
     only: tuple[str, ...] = ()  # the ecosystems to install, if not all
     has_ended: bool = False  # the installers have run, and only what they have left is judged
     environments: Mapping[str, Sequence[str]] = {}  # those of their commands
@@ -70,6 +77,9 @@ class InstallRequest(NamedTuple):
     lock: Callable[[Path], None] = _no_lock
     # Planning may call it with what an empty tree needs, before the rest is worked out or checked.
     announce: Callable[[Iterable[Target]], None] | None = None
+    # It gets the folder and the locked trees as soon as a layout `runs_commands`.
+    expect_commands: Callable[[str, list[str]], None] | None = None
+    relay: "Relay | None" = None  # without one, only the installer builds
 
 
 class InstallerCommand(NamedTuple):
@@ -85,6 +95,10 @@ class InstallerCommand(NamedTuple):
     # Those to judge once it has succeeded, each with the projects that are verified already.
     environments: Mapping[str, Sequence[str]] = {}
     in_the_way: Sequence[str] = ()  # if it fails, the install is tried again without these paths
+    # It runs install scripts in place of `argv`, which then only says whose they are. It is pickled
+    # for the command's process, starts programs through the runner, and gives an exit code.
+    job: Callable[["GatedRunner"], int] | None = None
+    precedes: str = ""  # the ecosystem to plan again afterwards, if this is only its first scripts
 
 
 class Leftover(NamedTuple):
@@ -113,6 +127,10 @@ class OutOfDate(KeelError):
 
 class CannotStay(Exception):
     """A package that was to stay must be laid after all, so the install starts afresh."""
+
+
+class TreeChanged(Exception):
+    """A tree that was taken to be as keel left it has turned out not to be."""
 
 
 class LockedArchive(NamedTuple):
@@ -177,8 +195,8 @@ class StoredPackage(Protocol):
     def read(self, path: str) -> bytes:
         """Raises KeyError if it has no such file."""
 
-    def path(self, path: str) -> str:
-        """Where a file is stored, to read."""
+    def starts_with(self, path: str, start: bytes) -> bool:
+        """It reads no more of a large file than that."""
 
     def read_checked(self, paths: Collection[str]) -> dict[str, bytes]:
         """Some of a wheel's files, exactly as archived, though a tree may be editing them."""
@@ -207,7 +225,7 @@ class StagedTree(Protocol):
 
     @property
     def mtime_ns(self) -> int:
-        """The time that all its `.py` files will have. Only `finish` may ask."""
+        """The time that all its `.py` files will have."""
 
     def link(self, package: StoredPackage, placement: Placement) -> None:
         """It may still be under way when this returns. It is done when `finish` is called."""
@@ -228,6 +246,9 @@ class StagedTree(Protocol):
     def path(self, path: str) -> str:
         """Where something is while it is staged. A linked file must be replaced, never edited."""
 
+    def known_stamps(self) -> bytes:
+        """Once all is staged: a `known_list` of the folders that hold one package and no more."""
+
 
 class TreeChanges(NamedTuple):
     """How the staged tree goes into place. Folders are merged, and files are replaced."""
@@ -241,6 +262,30 @@ class TreeChanges(NamedTuple):
     warnings: Sequence[str] = ()
     committing: Callable[[], AbstractContextManager[None]] = nullcontext  # while the tree changes
     unverified: Sequence[str] = ()  # allowed releases whose files stay as a build has left them
+    built: Sequence[str] = ()  # the packages of `lay_built`, as the summary names them
+
+
+class BuildTools(Protocol):
+    """What a layout's builds may use while its archives arrive."""
+
+    client: "Client"
+    gate: "Relay"
+    is_alone: bool  # no other tree is to change, which a project's build might need
+
+    def new_folder(self) -> Path:
+        """A name that is free. The folder goes with the install, or after a kill when pruning."""
+
+    async def lay(self, layout: "Layout") -> None:
+        """Its archives, after a verdict on them. One that two layouts need is downloaded once."""
+
+    def unpacked(self, archive: Target, digest: bytes, files: "ArchiveFiles") -> StoredPackage:
+        """What was made here, in the form of the catalog's packages. It is not kept."""
+
+    def keep(self, source: "Entry", name: str, files: Mapping[str, bytes]) -> None:
+        """In the store's place for an archive that is never laid, and so stopped with that."""
+
+    def made_from(self, digest: bytes, name: str) -> StoredPackage | None:
+        """What `keep` has got under this name, unless it has been edited since."""
 
 
 class Layout(ABC):
@@ -252,6 +297,10 @@ class Layout(ABC):
     base: Path  # the root, or a folder above it
     archives: Sequence[LockedArchive]
     way_out = ""  # as a holding's: the next step if one of these is stopped
+    stamp_key = b""  # if it wants `known_stamps`
+    least_age = "a day"  # that its installer allows
+    runs_commands = False  # whether that is likely, so that the gate should start meanwhile
+    builds = False  # it has `work_beside`
 
     @abstractmethod
     def hand_over(self, reason: str) -> Unsupported:
@@ -266,7 +315,7 @@ class Layout(ABC):
         return ()
 
     def is_too_young(self, entry: "Entry") -> bool:
-        """Whether the installer must be asked about it, as one that is under a day old.
+        """Whether the installer must be asked about it, as one that is under its `least_age`.
 
         It gets the catalog's entry of each archive, also of those that stay.
         """
@@ -275,6 +324,12 @@ class Layout(ABC):
     @abstractmethod
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:
         """Stage an archive, unless it is only judged. Its target now names the chosen file."""
+
+    async def work_beside(self, beside: BuildTools) -> None:  # noqa: B027
+        """Build packages while the archives arrive. It runs in the event loop, beside `lay`."""
+
+    def lay_built(self, tree: StagedTree) -> None:  # noqa: B027
+        """Stage those, once that has ended and all archives are laid."""
 
     @abstractmethod
     def finish(self, tree: StagedTree) -> TreeChanges:

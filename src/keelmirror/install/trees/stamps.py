@@ -1,92 +1,93 @@
-"""The states of a tree's files, which every install reads. `_stamps.c` is the same in C.
+"""The states of a tree's files, which every install reads. The loops have C twins.
 
-A state changes with its file: no write, chmod or chown leaves a ctime as it was. Each is followed
-by its path. Lists of paths have a zero byte after each.
+A state changes with its file: no write, chmod or chown leaves a ctime as it was. A folder's stamp
+is a sum with one term for each entry in it: a keyed hash of its state, its name and the inode of
+its folder. So threads can add it up in any order, also as they write the files. Only who has the
+key can find changes that cancel out. Lists of paths have a zero byte after each.
 """
 
 import os
 import stat
 import struct
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from importlib import import_module
-from typing import TypeVar
+from collections.abc import Iterable
+from hashlib import sha256
 
-T = TypeVar("T")
-_STATE = struct.Struct("5Q")
+from keelmirror.native import twinned
+
+KEY_BYTES, STATE_BYTES = 16, 40
+_STATE, _NUMBER, _KNOWN = struct.Struct("5Q"), struct.Struct("Q"), struct.Struct("2Q")
 _MOST_THREADS = 8
-_AT_ONCE = 24  # folders
 
 
 def path_list(paths: Iterable[str]) -> bytes:
     return os.fsencode("\0".join([*paths, ""]))
 
 
-def stamps_of(stamp: Callable[[T], bytes], packages: Sequence[T]) -> dict[T, bytes]:
-    """On all cores."""
-    count, queue = min(len(os.sched_getaffinity(0)), _MOST_THREADS), iter(packages)
-    with ThreadPoolExecutor(count) as threads:
-        parts = threads.map(lambda _: {it: stamp(it) for it in queue}, packages[:count])
-        return {key: it for part in parts for key, it in part.items()}
+def known_list(sums: Iterable[tuple[int, int]]) -> bytes:
+    """Of pairs: a folder's inode, and the sum of the terms of all that it holds."""
+    return b"".join([_KNOWN.pack(*it) for it in sorted(sums)])
 
 
-def states_below_all(folders: Sequence[str]) -> Iterator[bytes]:
-    """On all cores, in their order."""
-    parts = (path_list(folders[at : at + _AT_ONCE]) for at in range(0, len(folders), _AT_ONCE))
-    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MOST_THREADS)) as threads:
-        for part in threads.map(states_below_each, parts):
-            yield from part
+def threads() -> int:
+    return min(len(os.sched_getaffinity(0)), _MOST_THREADS)
 
 
-def _state(path: bytes) -> tuple[int, ...]:
-    try:
-        it = os.lstat(path)
-    except OSError:
-        return 0, 0, 0, 0, 0
+def _state(it: os.stat_result) -> bytes:
     if stat.S_ISDIR(it.st_mode):  # whose times change with a passing file
-        return it.st_ino, it.st_mode, it.st_uid, it.st_gid, 0
-    return it.st_ino, it.st_mode, it.st_size, it.st_mtime_ns % (1 << 64), it.st_ctime_ns
-
-
-def plain_states_of(folder: bytes, paths: bytes) -> bytes:
-    os.stat(folder + b"/")
-    each = paths.split(b"\0")[:-1]
-    return b"".join(
-        _STATE.pack(*_state(it and os.path.join(folder, it))) + it + b"\0" for it in each
+        return _STATE.pack(it.st_ino, it.st_mode, it.st_uid, it.st_gid, 0)
+    return _STATE.pack(
+        it.st_ino, it.st_mode, it.st_size, it.st_mtime_ns % (1 << 64), it.st_ctime_ns
     )
 
 
-def plain_states_below(folder: bytes, without: bytes) -> bytes:
-    """Of a folder that is no link, and all in it. Their paths start with `.`. Raises OSError."""
-    if not stat.S_ISDIR(os.lstat(folder).st_mode):
-        raise NotADirectoryError(folder)
-    found, pending, skipped = [], [b"."], without.split(b"\0")
-    while pending:
-        if (path := pending.pop()) not in skipped:
-            found.append(_STATE.pack(*(state := _state(folder + path[1:]))) + path + b"\0")
-            if not any(state):
-                raise FileNotFoundError(path)
-            if stat.S_ISDIR(state[1]):
-                names = sorted(os.listdir(folder + path[1:]), reverse=True)
-                pending += (path + b"/" + it for it in names)
-    return b"".join(found)
+def state_of(path: bytes | str) -> bytes:
+    """Zeros if it cannot be read."""
+    try:
+        return _state(os.lstat(path))
+    except (OSError, ValueError):
+        return bytes(STATE_BYTES)
 
 
-def plain_states_below_each(folders: bytes) -> list[bytes]:
-    """Empty for one that cannot be read."""
+@twinned
+def states_of(folder: bytes, rows: bytes, threads: int) -> bytes:
+    """Of the path that each line starts with, up to any comma. Raises OSError for no folder."""
+    os.stat(folder + b"/")
+    paths = (it.partition(b",")[0].partition(b"\0")[0] for it in rows.split(b"\n")[:-1])
+    return b"".join([state_of(it and os.path.join(folder, it)) for it in paths])
+
+
+@twinned
+def stamp_folders(
+    key: bytes, folders: bytes, without: bytes, known: bytes, threads: int
+) -> list[tuple[bytes, bool]]:
+    """Each one's stamp, and whether a folder right inside it may have a hidden entry.
+
+    The stamp is empty for a link, and if anything cannot be read. Paths in `without` start with
+    `./`. It does not look into the folders whose inodes are `known`.
+    """
+    skipped, sums = without.split(b"\0"), dict(_KNOWN.iter_unpack(known))
+
+    def stamp(folder: bytes) -> tuple[bytes, bool]:
+        total, has_hidden, pending = 0, False, [(0, b"", b".")]
+        for parent, name, path in pending:
+            status = os.lstat(folder + path[1:])
+            term = sha256(key + _NUMBER.pack(parent) + _state(status) + name).digest()
+            total += _NUMBER.unpack_from(term)[0]
+            has_hidden |= name.startswith(b".") and path.count(b"/") == 2
+            if not stat.S_ISDIR(status.st_mode):
+                if not name:
+                    raise NotADirectoryError(folder)
+            elif status.st_ino in sums:
+                total += sums[status.st_ino]
+            else:
+                inside = ((it, path + b"/" + it) for it in os.listdir(folder + path[1:]))
+                pending += [(status.st_ino, *it) for it in inside if it[1] not in skipped]
+        return _NUMBER.pack(total % (1 << 64)), has_hidden
+
     found = []
     for folder in folders.split(b"\0")[:-1]:
         try:
-            found.append(plain_states_below(folder, b""))
+            found.append(stamp(folder))
         except OSError:
-            found.append(b"")
+            found.append((b"", True))
     return found
-
-
-states_below_each = plain_states_below_each
-states_of, states_below = plain_states_of, plain_states_below
-with suppress(ImportError):
-    _built = import_module(f"{__package__}._stamps")
-    states_of, states_below = _built.states_of, _built.states_below
-    states_below_each = _built.states_below_each

@@ -15,7 +15,7 @@ from keelmirror.wire.messages import MAX_BATCH
 
 LANES = 4
 
-Contents = Mapping[bytes, bytes | None]  # by digest; a content only if the store could not take it
+Contents = Mapping[bytes, bytes | None]  # by digest; a content only if the store does not have it
 
 
 @dataclass(eq=False)

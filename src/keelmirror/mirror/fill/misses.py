@@ -38,6 +38,8 @@ PATIENCE = 10
 CROWDED_PATIENCE = 120  # on a full link, for a source that is busy with earlier requests
 FILE_BYTES = 1000  # take about as long to arrive as a file takes to handle
 FASTER = 4  # times, for a slow replica to be kept in place of a source that others share
+WRITE_SECONDS = 0.1  # for which readers wait for the disk, before they are served without it
+UNWRITTEN_BYTES = 64 << 20  # beyond which they wait all the same
 
 # Blobs that have arrived, and how many have ended, well or not.
 Inbox = asyncio.Queue[tuple[list[Arrival], int]]
@@ -87,6 +89,8 @@ class SmallMisses:
         self._waiting: dict[bool, dict[bytes, list[Inbox]]] = {False: {}, True: {}}
         self._lanes: dict[tuple[Source, bool], RequestQueues] = {}
         self._trials: dict[Source, RequestQueues] = {}
+        self._unwritten: dict[bytes, bytes] = {}  # passed on, and waiting for a slow disk
+        self._unwritten_bytes = 0
         self._hedges = SmallHedges(neighbours, self._pull_hedge, self._sizes, tasks)
 
     async def fetch(self, digests: list[bytes], direct: bool) -> AsyncGenerator[list[Arrival]]:
@@ -154,6 +158,7 @@ class SmallMisses:
             # They may have arrived since the asker looked.
             stored = dict.fromkeys(self._guarded.store.just_stored(pending))
             end(stored, stored)
+            end(pending.keys() & self._unwritten.keys(), self._unwritten)
             routes = {digest: self._neighbours.small_route(digest, direct) for digest in pending}
             await climb(list(pending), 0)
         finally:
@@ -244,9 +249,27 @@ class SmallMisses:
             _blame(self._neighbours, source.url, error)
             raise ConnectionError from None
 
-    async def _store(self, arrived: list[tuple[bytes, memoryview]]) -> dict[bytes, bytes | None]:
+    async def _store(self, arrived: list[tuple[bytes, memoryview]]) -> Contents:
         FETCHED.inc(len(arrived))
-        FETCHED_BYTES.inc(sum(len(content) for _, content in arrived))
+        FETCHED_BYTES.inc(size := sum(len(content) for _, content in arrived))
+        writing = self._tasks.start(self._write(arrived))
+        if not self._unwritten:
+            await asyncio.wait([writing], timeout=WRITE_SECONDS)
+        if writing.done() or self._unwritten_bytes + size > UNWRITTEN_BYTES:
+            return await asyncio.shield(writing)
+        contents = {digest: bytes(content) for digest, content in arrived}
+        self._unwritten.update(contents)
+        self._unwritten_bytes += size
+
+        def forget(_: object) -> None:
+            self._unwritten_bytes -= size
+            for digest in contents:
+                self._unwritten.pop(digest, None)
+
+        writing.add_done_callback(forget)
+        return contents
+
+    async def _write(self, arrived: list[tuple[bytes, memoryview]]) -> Contents:
         try:
             await self._guarded.keep(arrived)
         except DiskTrouble as error:
@@ -415,7 +438,7 @@ class LargeMisses:
                 await asyncio.wait([work])
             senders += [source] * (spool.written > before)
         try:
-            FETCHED.inc(stored := await self._guarded.commit(spool))
+            FETCHED.inc(stored := await self._commit(spool, report))
             FETCHED_BYTES.inc(stored * spool.written)
             return stored
         except BadAnswer as error:
@@ -425,6 +448,16 @@ class LargeMisses:
             # The first may have spoilt the work of an honest one, which gets another turn.
             plan += [(source, False) for source in senders[1:]]
             return False
+
+    async def _commit(self, spool: Spool, report: Report) -> bool:
+        """Its readers need the hash for their last byte, and not the disk."""
+        spool.check()
+        whole = Growth(Stage.GROWING, str(spool.path), spool.size)
+        timer = asyncio.get_running_loop().call_later(WRITE_SECONDS, report, whole)
+        try:
+            return await self._guarded.commit(spool)
+        finally:
+            timer.cancel()
 
     async def _complain(self, url: str, digest: bytes) -> None:
         """Have the sender hash its copy."""

@@ -20,9 +20,9 @@ from keelmirror.mirror.serve.proof_cache import ProofCache, check_size
 from keelmirror.mirror.serve.pushing import Heads
 from keelmirror.node.body_writer import BodyWriter
 from keelmirror.node.guarded_blobs import GuardedBlobStore
-from keelmirror.node.metrics import ANSWER_WAIT, DENIED
+from keelmirror.node.metrics import ANSWER_WAIT, DENIED, DOWNLOADS
 from keelmirror.node.server import GRANT, read_message, require_format
-from keelmirror.node.serving import END, BlobService
+from keelmirror.node.serving import END, BlobService, counted_as_load
 from keelmirror.verify import merkle
 from keelmirror.wire import frames, hints
 from keelmirror.wire.frames import INLINE_LIMIT, frame
@@ -81,9 +81,11 @@ class Answerer:
             return web.Response(body=body, headers=self._headers())
         timing = asyncio.create_task(self._time_frame(ask)) if ask.nonce else None
         try:
-            if ask.files or ask.prove or ask.blobs:
+            if not (ask.files or ask.prove or ask.blobs):
+                return await self._answer(request, ask, timing)
+            with counted_as_load(request):
                 await self._admission.admit(request)
-            return await self._answer(request, ask, timing)
+                return await self._answer(request, ask, timing)
         except web.HTTPServiceUnavailable as busy:
             busy.headers.update(self._headers())
             raise
@@ -97,8 +99,8 @@ class Answerer:
         headers = {DATE_HEADER: str(self._signed_catalog.date() or NO_DATE)}
         if hint := self._hint():
             if hint[:2] < self._last_sent:  # a worker can read a version before it is told of it
-                hint = Hint(*self._last_sent, *hint[2:])
-            headers[HINT_HEADER] = hints.to_header(hint)
+                hint = hint._replace(keys=self._last_sent[0], beat=self._last_sent[1])
+            headers[HINT_HEADER] = hints.to_header(hint._replace(load=DOWNLOADS.total()))
         return headers
 
     async def _time_frame(self, ask: Ask) -> bytes:

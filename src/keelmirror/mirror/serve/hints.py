@@ -17,6 +17,7 @@ from yarl import URL
 from keelmirror.catalog.failures import CATALOG_FAILURES
 from keelmirror.config import CLUSTER_SETTINGS, JOINED, MIRRORS_SETTING, Peer
 from keelmirror.mirror.serve.load import LoadMeter
+from keelmirror.node.metrics import DOWNLOADS
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.beats import period
 from keelmirror.verify.stamps import NONCE_BYTES
@@ -97,7 +98,7 @@ class HintResponder:
     def give_hint(self) -> Hint:
         if not (hint := self.hint()).has_time:
             self._doubted.set()
-        return hint
+        return hint._replace(load=DOWNLOADS.total())
 
     def _answer(self, sock: socket.socket) -> None:
         hint = self.give_hint()

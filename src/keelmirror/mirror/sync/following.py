@@ -19,6 +19,7 @@ from keelmirror.mirror.sync.offering import Offer
 from keelmirror.mirror.sync.replacing import RevokesLess
 from keelmirror.node.chores import outlast_exhaustion
 from keelmirror.node.feed import (
+    UNLESS_BUSY,
     Trickles,
     Unfinished,
     follow,
@@ -365,6 +366,7 @@ class Follower:
                         LOAD_PATIENCE,
                         may_trickle=is_only_source or self._slow_copies >= SLOW_COPIES,
                         compare=self._offer.compare,
+                        path=f"{messages.CATALOG}?{UNLESS_BUSY}",
                     )
             except Trickles:
                 self._slow_copies += 1

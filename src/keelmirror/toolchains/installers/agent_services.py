@@ -8,7 +8,7 @@ from typing import Protocol
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refusal
-from keelmirror.verify.leaves import Blob, Entry, Leaf
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Project
 
 Fill = Callable[[list[bytes | memoryview | Path]], None]
 
@@ -64,13 +64,28 @@ class AgentServices(Protocol):
     async def metadata(self, entries: Sequence[Entry]) -> list[bytes]: ...
 
 
-async def fetch_listings(agent: AgentServices, projects: Sequence[Target]) -> list[Entry]:
-    """In one batch, ahead of an installer. Gives the files that they offer."""
+async def prove_listings(
+    agent: AgentServices, projects: Sequence[Target], *, revalidate: bool = True
+) -> list[list[Leaf]]:
+    """In one batch, ahead of an installer. Intake then looks at those of an upstream again, in
+    batches too, as each of the installer's requests would have it do.
+    """
+    found = await agent.listings.lookup(projects)
+    if revalidate:
+        leaves = (leaf for each in found for leaf in each if type(leaf) is Project)
+        agent.revalidate_ahead([*{Target.of(it): None for it in leaves if it.upstream}])
+    return found
+
+
+async def fetch_listings(
+    agent: AgentServices, projects: Sequence[Target], *, revalidate: bool = True
+) -> list[Entry]:
+    """With what they are made of. Gives the files that they offer."""
     from keelmirror.ecosystems.listing import listing_blobs, offered
 
     if not projects:
         return []
     with agent.listings.coming(projects):
-        found = await agent.listings.lookup(projects)
+        found = await prove_listings(agent, projects, revalidate=revalidate)
         await agent.client.blobs_ahead({it for leaves in found for it in listing_blobs(leaves)})
         return offered(it for leaves in found for it in leaves)

@@ -42,6 +42,7 @@ _SEPARATOR = re.compile(r"[:\s]")
 _links_in_tmp: dict[str, str] = {}
 NOWHERE = "/dev/null/run/caches/start-it-by-its-name-or-with-keel-run"
 NO_OPTION = f"-X{os.path.basename(NOWHERE)}"  # Java does not start with it, and shows it
+IN_FRONT = "put `keel run --` right in front of it"  # which the gate does itself, where it can
 NO_HOST = "keel.invalid"  # for lists of exemptions from the proxy, where an empty one is ignored
 GATED = "KEEL_GATED"  # which a launcher sets if its command is below the gate
 EVICTED = "evicted"  # a file in each ecosystem's cache from which something was ever taken out
@@ -107,6 +108,8 @@ class Plan:
     # Changes its cache while nothing is taken out of that, and may change `arguments`. The stack is
     # closed once the command has ended, before anything else can run.
     prepare: Callable[[ExitStack], None] | None = None
+    # Called once the installer is about to start another program, which waits meanwhile.
+    before_scripts: Callable[[], None] | None = None
     # Awaited with fresh metadata before it starts. It may change `env` and `arguments`.
     follow: "Callable[[AgentServices], Awaitable[object]] | None" = None
     # What a call that does not install gets besides, if it starts without fresh metadata.
@@ -184,6 +187,10 @@ class Installer:
         """
         return {}
 
+    def tidy(self, env: Mapping[str, str]) -> None:
+        """Once any command has ended, quickly undo what a copy may have kept of keel's."""
+        return
+
     def verb(self, call: Invocation) -> str:
         verbs = (*self.installing, *self.running, *self.managing)
         found = [(it, is_sure) for it, is_sure in self.plain_words(call) if it in verbs]
@@ -201,6 +208,12 @@ class Installer:
         fails if it leaves a stopped package in place.
         """
         return self.verb(call) in self.installing and {"-h", "--help"}.isdisjoint(call.arguments)
+
+    def resolves(self, call: Invocation) -> bool:
+        """Whether it fetches without installing, and then ends. It counts as one install for the
+        signed time, where a tool that may run for days needs an answer for each request.
+        """
+        return False
 
     def manages(self, call: Invocation) -> bool:
         """Whether a call is about accounts, publishing or settings, and neither installs nor runs
@@ -230,6 +243,10 @@ class Installer:
         if it would do what only a launcher can make safe.
         """
         return
+
+    def needs_launcher(self, call: Invocation) -> bool:
+        """Whether a build that no shim has seen would fail without a plan."""
+        return False
 
     def may_start_itself(self, call: Invocation) -> bool:
         """Whether it may run a script in which its own name leads past the shim."""
@@ -373,4 +390,4 @@ def unsafe(what: str, why: str, next_step: str) -> Refused:
 
 def past_its_shim(installer: str, why: str) -> Refused:
     why = f"{why}, and it was started past keel's shim"
-    return unsafe(f"this {installer}", why, "put `keel run --` right in front of it")
+    return unsafe(f"this {installer}", why, IN_FRONT)

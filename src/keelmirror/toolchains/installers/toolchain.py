@@ -32,6 +32,12 @@ class Toolchain(ABC):
     async def prefetch(self, agent: AgentServices, plan: Plan) -> None:
         """Get in a few batches what an installer is about to ask for, one request at a time."""
 
+    def usual_file_at(self, path: str) -> Target | None:
+        """The file that its routes would take a request's path for, if it is of the usual kind.
+        It is worth having where installers ask for thousands of small files.
+        """
+        return None
+
     def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
         """What has come into the project of any command. `since` gives a time for each folder."""
         return []

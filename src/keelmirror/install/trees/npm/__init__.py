@@ -73,7 +73,7 @@ class NpmLockfiles(Lockfiles):
             return ()
         from keelmirror.install.trees.npm.staying import in_workspace
 
-        return in_workspace(request.folder)
+        return in_workspace(request)
 
     def removal(
         self, request: "InstallRequest", roots: Sequence[Path], place: Path, release: "Target"

@@ -6,10 +6,10 @@ Where none will run, a layout may ask to keep a package's build.
 """
 
 import os
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import cached_property, partial
-from hashlib import sha256
 from pathlib import Path
 
 import msgspec
@@ -17,7 +17,13 @@ import msgspec
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
-from keelmirror.install.trees.layout import STAGING, InstallRequest, LockedArchive, StagedTree
+from keelmirror.install.trees.layout import (
+    STAGING,
+    InstallRequest,
+    LockedArchive,
+    StagedTree,
+    TreeChanged,
+)
 from keelmirror.install.trees.npm import staying
 from keelmirror.install.trees.npm.commands import PackageFolder
 from keelmirror.install.trees.npm.generated import hidden_in, is_hidden
@@ -25,7 +31,7 @@ from keelmirror.install.trees.npm.plans import PlannedArchive
 from keelmirror.install.trees.npm.project import NotUnderstood, read_text, table
 from keelmirror.install.trees.npm.shims import read_commands
 from keelmirror.install.trees.receipts import load_receipt, save_receipt, stamp_of
-from keelmirror.install.trees.stamps import path_list, states_below, states_below_all
+from keelmirror.install.trees.stamps import KEY_BYTES, path_list, stamp_folders, threads
 from keelmirror.toolchains.npm.scan.pnpm_lock import NEEDS, PnpmLock, parse_pnpm_lock
 from keelmirror.toolchains.npm.scan.project import settings
 from keelmirror.toolchains.records import fingerprint
@@ -41,6 +47,7 @@ class _Receipt(msgspec.Struct):
     files: dict[str, tuple[bytes, bytes]]  # likewise, of links, programs and the installer's state
     scripted: set[str]  # the units that have install scripts, none of which has run
     digests: dict[bytes, bytes]  # the archives' SHA-256, by how the lockfile names them
+    key: bytes = b""  # of the units' stamps
 
 
 def _empty() -> _Receipt:
@@ -68,9 +75,12 @@ class ExistingTree:
         self._old = load_receipt(request, base / "node_modules", _Receipt) or _empty()
         self._new, self.is_changed = _empty(), True  # by `update`
         self._plain: set[str] = set()  # units that are known to hold nothing generated
+        self.stamp_key = self._new.key = self._old.key or os.urandom(KEY_BYTES)
+        self._known_stamps: Callable[[], bytes] = bytes
         laid = self._old.units
         same = [it for it, (planned, stamp) in laid.items() if stamp and units.get(it) == planned]
-        self.kept = {it for it, now in self._stamps(same).items() if now == laid[it][1]}
+        self._check: Future[bool] | None = None
+        self.kept = self._presume(same) or self._unchanged(same, threads())
         self.scripted = self._new.scripted = self._old.scripted & self.kept  # a layout adds others
         self.staged: Collection[str] = ()  # the links that a layout has not left to `update`
         self._left: set[str] = set()
@@ -79,12 +89,33 @@ class ExistingTree:
         self._others: list[str] = []  # what it has found that stays, and that keel has not laid
         self._going: list[str] = []
 
-    def _generated(self, unit: str) -> list[str]:
+    def _presume(self, units: list[str]) -> set[str]:
+        """Where there seems to be nothing to do, the tree is read beside the rest of the install.
+
+        Then `update` raises TreeChanged unless all these may stay.
+        """
+        some = units[:: len(units) // 2 + 1]
+        if self._request.has_changed or not 0 < len(self._units) < 1.1 * len(units):
+            return set()
+        was_built = not all(stamp for _, stamp in self._old.units.values())  # which touches others
+        if was_built or self._unchanged(some, 1) != {*some}:
+            return set()
+        pool, count = ThreadPoolExecutor(1), max(1, threads() - 1)
+        self._check = pool.submit(lambda: len(self._unchanged(units, count)) == len(units))
+        pool.shutdown(wait=False)
+        return {*units}
+
+    def _unchanged(self, units: list[str], threads: int) -> set[str]:
+        stamps = self._stamps(units, (), threads)
+        return {it for it, now in stamps.items() if now == self._old.units[it][1]}
+
+    def _generated(self, unit: str, again: Collection[str] | None = None) -> list[str]:
         """What tools have put beside its package, as Prisma does with its client."""
         if unit in self._plain or (folder := f"{unit}/node_modules") not in self._open:
             return []
         found = hidden_in(f"{self._base}/{folder}")
-        return [it for it in found if it not in self.to_generate_again]
+        again = self.to_generate_again if again is None else again
+        return [it for it in found if it not in again]
 
     def other_commands(self) -> list[Path]:
         """After `update`: those in the project's .bin folders that no install accounts for."""
@@ -102,20 +133,20 @@ class ExistingTree:
         members = [(self._base / it).parent for it in self._modules]
         return [*staying.at(paths), *staying.between(self._base, members)]
 
-    def _stamps(self, units: list[str]) -> dict[str, bytes]:
+    def _stamps(
+        self, units: list[str], again: Collection[str] | None, threads: int, known: bytes = b""
+    ) -> dict[str, bytes]:
         """Empty for one that cannot be read."""
-        states = states_below_all([f"{self._base}/{it}" for it in units])
-        return {unit: self._stamp(unit, it) for unit, it in zip(units, states, strict=True)}
-
-    def _stamp(self, unit: str, states: bytes) -> bytes:
-        self._plain.discard(unit)
-        if states and b"./node_modules/." not in states:
-            self._plain.add(unit)
-        if generated := self._generated(unit):
-            without = path_list(f"./node_modules/{os.path.basename(it)}" for it in generated)
-            with suppress(OSError):
-                states = states_below(os.fsencode(f"{self._base}/{unit}"), without)
-        return states and sha256(states).digest()[:16]
+        key, stamps = self.stamp_key, {}
+        folders = path_list(f"{self._base}/{it}" for it in units)
+        found = stamp_folders(key, folders, b"", known, threads)
+        for unit, (stamps[unit], has_hidden) in zip(units, found, strict=True):
+            (self._plain.discard if has_hidden else self._plain.add)(unit)
+            if generated := self._generated(unit, again):
+                without = path_list(f"./node_modules/{os.path.basename(it)}" for it in generated)
+                folder = path_list([f"{self._base}/{unit}"])
+                [(stamps[unit], _)] = stamp_folders(key, folder, without, known, 1)
+        return stamps
 
     def is_untouched_by_installer(self, unit: str, state: str) -> bool:
         """Whether keel has laid it, and the installer has not written its `state` file since."""
@@ -139,17 +170,22 @@ class ExistingTree:
         """An archive that is `left` to the installer has no place, but is verified all the same."""
         found: dict[LockedArchive, list[str]] = {}
         for it in planned:
-            target = Target("npm", it.name, it.version)
-            archive = LockedArchive(target, it.hashes, it.url, optional=it.optional)
-            places = [place for place in it.places if place not in kept]
-            if not places and (digest := self._old.digests.get(key := _key(archive))):
-                archive = archive._replace(only_judged=True, laid_from=digest)
+            places, digest = [place for place in it.places if place not in kept], b""
+            if not places and (
+                digest := self._old.digests.get(key := _key(it.name, it.version, it.hashes), b"")
+            ):
                 self._new.digests[key] = digest
+            target = Target("npm", it.name, it.version)
+            archive = LockedArchive(
+                target, it.hashes, it.url, 0, bool(digest), digest, None, it.optional
+            )
             found.setdefault(archive, []).extend(place for place in places if place not in left)
         return found
 
     def note(self, archive: LockedArchive, digest: bytes) -> None:
-        self._new.digests[_key(archive)] = digest
+        self._new.digests[_key(archive.target.project, archive.target.version, archive.hashes)] = (
+            digest
+        )
 
     def dropped(self) -> list[str]:
         updated = tuple(f"{it}/" for it in self._modules)
@@ -171,6 +207,9 @@ class ExistingTree:
         Elsewhere what keel has not laid stays if it is hidden or below a `shared` folder, and
         otherwise it is a stray, in whose place nothing is staged.
         """
+        if self._check and not self._check.result():
+            raise TreeChanged
+        self._known_stamps = tree.known_stamps
         stay, remove = set(self.kept), list[str]()
         pending = [it for it in self._modules if os.path.isdir(f"{self._base}/{it}")]
         planned = {*self._units, *links, *programs, *state}
@@ -240,10 +279,12 @@ class ExistingTree:
     def _is_installed(self, entry: os.DirEntry[str], path: str, planned: set[str]) -> bool:
         """Whether keel or an installer has made all of it, so that it holds nobody's work."""
         if entry.is_symlink() or entry.is_file():
+            if not (entry.is_symlink() or "/.bin/" in path):
+                return False
             is_known = path in planned or path in self._old.files or path in self._pnpms_files
-            return is_known and (entry.is_symlink() or ("/.bin/" in path and _is_shim(entry)))
+            return is_known and (entry.is_symlink() or _is_shim(entry))
         if path in self._old.units:
-            return self._old.units[path][1] == self._stamps([path])[path]
+            return self._old.units[path][1] == self._stamps([path], None, 1)[path]
         if is_hidden(entry) or not entry.is_dir():
             return False
         return all(self._is_installed(it, f"{path}/{it.name}", planned) for it in os.scandir(entry))
@@ -291,8 +332,11 @@ class ExistingTree:
         return partial(_accept, self._request.home, self._base, markers)
 
     @contextmanager
-    def committing(self) -> Iterator[None]:
-        """The receipt is of the tree as keel leaves it, so whatever a script changes then shows."""
+    def committing(self, places: Sequence[tuple[str, str, str]] = ()) -> Iterator[None]:
+        """The receipt is of the tree as keel leaves it, so whatever a script changes then shows.
+
+        If only scripts are to follow, `places` has each package's, with its name and version.
+        """
         new, base = self._new, self._base
         # A kill can take the installer's records, and the next install must know whose these are.
         if os.path.isdir(base / "node_modules") and (
@@ -301,7 +345,10 @@ class ExistingTree:
             self._old.files |= dict.fromkeys(filter(str.isprintable, unnoted), (b"", b""))
             save_receipt(self._request, base / "node_modules", self._old)
         yield
-        stamps = self._stamps([*self._units.keys() - self.kept - self._left])
+        if places:
+            staying.note_judged(self._request, base, places)
+        laid = [*self._units.keys() - self.kept - self._left]
+        stamps = self._stamps(laid, None, threads(), self._known_stamps())
         for unit, planned in self._units.items():
             is_kept = unit in self.kept
             new.units[unit] = self._old.units[unit] if is_kept else (planned, stamps.get(unit, b""))
@@ -319,8 +366,8 @@ def _accept(home: Path, base: Path, markers: Iterable[str]) -> None:
         save_receipt(request, base / "node_modules", receipt)
 
 
-def _key(archive: LockedArchive) -> bytes:
-    return fingerprint([archive.target.project, archive.target.version, archive.hashes])
+def _key(name: str, version: str | None, hashes: object) -> bytes:
+    return fingerprint([name, version, hashes])
 
 
 def _check_links(base: Path, modules: Iterable[str]) -> None:

@@ -77,6 +77,11 @@ _OF_PNPM = _words(
     deploy-all-files embed-readme force-legacy-deploy git-checks global-bin-dir global-dir
     ignore-workspace-root-check patches-dir publish-branch required-scripts save-catalog-name
     save-workspace-protocol tasks test-pattern update update-config versioning workspace-concurrency
+    changed-files-ignore-pattern fail-if-no-match fetch-min-speed-ki-bps hoisting-limits init
+    init-package-manager legacy-dir-filtering minimum-release-age-strict pipeline-base pipelines
+    publish-wait-timeout reporter-hide-prefix reverse save-types skip-manifest-obfuscation sort
+    store-index-format strict-store-pkg-content-check sync-injected-deps-after-scripts
+    warn-unused-overrides
     """
 )
 PNPM_SETTINGS = _OF_BOTH | _OF_PNPM

@@ -48,6 +48,11 @@ class NodePlatform:
     def program(self, name: str) -> str | None:
         return find_program(name, self._env, self._folder)
 
+    def prefix(self) -> str:
+        """The folder in which Node is installed. Empty if it is not."""
+        node = self.program("node")
+        return os.path.normpath(f"{os.path.realpath(node)}/../..") if node else ""
+
     def version(self, name: str) -> str:
         """That of a program on the PATH. Empty if there is none."""
         if name not in self.versions:

@@ -43,6 +43,7 @@ class NpmPlan(msgspec.Struct):
     scripted: set[str] = set()  # places with install scripts, and those within them
     foreign: set[str] = set()  # likewise, those whose packages come from no registry
     unapproved: set[str] = set()  # the names of packages whose scripts npm would not run
+    approvable: set[str] | None = None  # the names whose scripts it may run, unless any
     sources: list[str] = []  # where those come from
     folders: list[str] = []  # the project's own
     members: list[str] = []  # those of them that are workspaces
@@ -50,6 +51,11 @@ class NpmPlan(msgspec.Struct):
     commands: dict[str, dict[str, str]] = {}  # of each place. The first with a name gets it
     contested: set[str] = set()  # the places that have a command's name in common with another
     hidden: bytes = b""  # the hidden lockfile's `packages`
+
+    def may_build(self, name: str, place: str) -> bool:
+        """Whether npm may run the scripts of a registry's package. It is asked wherever it may."""
+        names = name, split_place(place)[1]
+        return self.approvable is None or not self.approvable.isdisjoint(names)
 
 
 def omitted_flags(project: JsProject, settings: dict[str, Any]) -> int:
@@ -105,6 +111,7 @@ class NpmPlanner:
         plan, archives, contents = NpmPlan(), ArchiveCollector(), defaultdict(list)
         units, parents, commands = self._select(), self._graph.parents, {}
         self._check_strays(units)
+        plan.approvable = self._approvable()
         for place, unit in units.items():
             package, parent = self._packages[place], parents[place]
             if parent is None:
@@ -123,10 +130,12 @@ class NpmPlanner:
             if unit != place:
                 plan.inner[place] = unit
             bundler = self._graph.bundler(place) if package.in_bundle else None
-            if package.has_install_script and not bundler and self._is_unapproved(place):
-                plan.unapproved.add(self._graph.release(place)[0])
-            elif package.has_install_script:
-                plan.scripted.add(bundler or place)
+            if package.has_install_script:
+                name = self._graph.release(place)[0]
+                if bundler or self._graph.is_foreign(place) or plan.may_build(name, place):
+                    plan.scripted.add(bundler or place)
+                else:
+                    plan.unapproved.add(name)
             if bundler:
                 plan.bundled.setdefault(bundler, []).append(place)
                 continue
@@ -188,17 +197,14 @@ class NpmPlanner:
                 units[place] = units[parent] or ("" if self._packages[place].link else place)
         return units
 
-    def _is_unapproved(self, place: str) -> bool:
-        """npm 12 runs only the scripts that a policy allows. It is asked wherever one may."""
-        if self._project.machine.major("npm", 0) != 12 or self._graph.is_foreign(place):
-            return False
+    def _approvable(self) -> set[str] | None:
+        """npm 12 runs only the scripts that a policy allows."""
         policy = self._project.manifest().get("allowScripts", {})
         is_set = any(self._settings.get(it) is not None for it in _SCRIPT_POLICIES)
-        if not isinstance(policy, dict) or is_set:
-            return False
-        names = self._graph.release(place)[0], split_place(place)[1]
-        allowed = (_APPROVAL.fullmatch(key) for key, it in policy.items() if it is not False)
-        return all(it and it[1] not in names for it in allowed)
+        if self._project.machine.major("npm", 0) != 12 or not isinstance(policy, dict) or is_set:
+            return None
+        allowed = [_APPROVAL.fullmatch(key) for key, it in policy.items() if it is not False]
+        return {it[1] for it in allowed if it} if all(allowed) else None
 
     def _source(self, place: str) -> tuple[str, str, str, str]:
         package, (name, version) = self._packages[place], self._graph.release(place)

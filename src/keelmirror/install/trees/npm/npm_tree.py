@@ -34,8 +34,10 @@ from keelmirror.install.trees.npm.npm_plan import (
     command_link,
     omitted_flags,
 )
+from keelmirror.install.trees.npm.npm_scripts import ORDER, NpmScripts
 from keelmirror.install.trees.npm.plans import kept_plan
 from keelmirror.install.trees.npm.project import (
+    INSTALL_SCRIPTS,
     NPM_LOCKS,
     JsProject,
     NotUnderstood,
@@ -60,6 +62,7 @@ _DEFAULTS: dict[str, Any] = {
     **dict.fromkeys(("strict-peer-deps", "strict-npmrc", "link")),
 }
 _ON_CHANGES = ("predependencies", "dependencies", "postdependencies")
+_OWN_EVENTS = (*INSTALL_SCRIPTS, "prepublish", "preprepare", "prepare", "postprepare")
 # npm adds what is missing, and runs its scripts and the project's, just as `npm ci` would.
 _COMPLETE = ("npm", "install", "--no-save", "--no-audit", "--no-fund", "--package-lock")
 
@@ -77,10 +80,8 @@ class NpmLayout(Layout):
             raise NotUnderstood(f"the project uses npm {major}")
         _check_project(project)
         self._runs_scripts = not (request.ignore_scripts or settings.get("ignore-scripts"))
-        if self._runs_scripts:
-            is_first = "preinstall" in table(project.manifest().get("scripts"))
-            is_first = is_first and project.machine.major("npm") > 11
-            project.check_early_scripts([*["preinstall"] * is_first, *_ON_CHANGES])
+        for name in project.own_scripts(_ON_CHANGES if self._runs_scripts else ()):
+            raise NotUnderstood(f"the project has a {name} script")
         lock = read_bytes(lockfile)
         self._plan = plan = kept_plan(
             project,
@@ -89,18 +90,25 @@ class NpmLayout(Layout):
             (settings, omitted_flags(project, settings)),
             lambda: NpmPlanner(project, settings, lockfile.name, as_node_decodes(lock)).plan(),
         )
-        for folder in plan.folders if self._runs_scripts else ():
+        self._scripts = None if plan.foreign else _npms_scripts(project, settings)
+        self._first = project.own_scripts(["preinstall"] * (self._runs_scripts and major > 11))
+        is_new = request.has_begun or not os.path.lexists(self.root)  # npm would empty it before
+        job = self._scripts.run_preinstall if self._scripts and is_new else None
+        project.begin_with(self._first, ("npm", "ci", *_options(request)), job)
+        own = (it for it in plan.folders if project.has_scripts(it, () if it else self._first))
+        self._scripted_folders = [*own] if self._runs_scripts else []
+        for folder in () if self._scripts else self._scripted_folders:
             # `npm install` would tell it so. Any script counts, since one can start another.
-            if project.has_scripts(folder) and "npm_command" in str(
-                project.manifest(folder).get("scripts")
-            ):
+            if "npm_command" in str(project.manifest(folder).get("scripts")):
                 raise NotUnderstood("a script of the project asks which command of npm's runs it")
         modules = [_modules_of(it) for it in plan.folders if not it.startswith("../")]
         self._existing = existing = ExistingTree(request, self.base, modules, plan.units)
-        self._unbuilt = plan.scripted if self._runs_scripts else set()
-        self._left_to_npm = self._unbuilt | plan.foreign
-        existing.leave(plan.inner.get(it, it) for it in self._left_to_npm)
-        if self._runs_scripts:
+        self.stamp_key = existing.stamp_key
+        self._unbuilt = set(plan.scripted if self._runs_scripts else ())
+        self._left_to_npm = set() if self._scripts else self._unbuilt | plan.foreign
+        self.runs_commands = bool(self._unbuilt or plan.foreign or self._scripted_folders)
+        existing.leave(plan.inner.get(it, it) for it in self._unbuilt | plan.foreign)
+        if self._runs_scripts and plan.approvable != set():
             existing.kept -= existing.scripted
         self._kept = existing.kept | {
             it for it, unit in plan.inner.items() if unit in existing.kept
@@ -124,7 +132,7 @@ class NpmLayout(Layout):
 
     def _check_commands(self) -> None:
         """npm links the commands of what it adds last, so they would win any name."""
-        for place in sorted(self._left_to_npm & self._plan.contested):
+        for place in sorted((self._unbuilt | self._plan.foreign) & self._plan.contested):
             raise NotUnderstood(f"another package has a command of {place}")
 
     def staying(self) -> list[Holding]:
@@ -135,9 +143,16 @@ class NpmLayout(Layout):
         self._existing.note(archive, package.digest)
         for place in self._places[archive]:
             if "binding.gyp" in package:  # `npm ci` builds it unasked, also with `gypfile: false`
-                if self._runs_scripts:
-                    raise self.hand_over(f"{name} has a binding.gyp")
-                self._existing.scripted.add(plan.inner.get(place, place))
+                self._existing.scripted.add(unit := plan.inner.get(place, place))
+                if (
+                    self._runs_scripts
+                    and place not in self._unbuilt
+                    and plan.may_build(name, place)
+                ):
+                    if not self._scripts or place in plan.contested:
+                        raise self.hand_over(f"{name} has a binding.gyp")
+                    self._unbuilt.add(place)
+                    self._existing.leave([unit])
             skip, executable = [*ignores], []
             if nested := plan.nested.get(place):  # a tarball may have strays there
                 skip += [it for it in nested if f"{it}package.json" in package]
@@ -171,29 +186,41 @@ class NpmLayout(Layout):
             tree.link(package, Placement(place, "", skip, executable))
 
     def finish(self, tree: StagedTree) -> TreeChanges:
-        folders, (links, own_commands) = self._plan.folders, self._links(tree)
+        links, own_commands = self._links(tree)
         emptied = tuple(f"{_modules_of(it)}/" for it in ("", *self._plan.members))
         remove = self._existing.update(tree, links, {}, [HIDDEN_LOCKFILE], emptied)
         if strays := self._existing.strays:
             raise self.hand_over(f"keel did not lay {min(strays)}")
         self._staying = self._existing.other_packages()
         if self._plan.units or self._plan.links:
-            tree.write(HIDDEN_LOCKFILE, self._hidden_lockfile())
+            tree.write(HIDDEN_LOCKFILE, self._hidden_lockfile(self._unbuilt | self._plan.foreign))
         scripted, commands = [split_place(it)[1] for it in self._unbuilt], []
-        if self._runs_scripts:
-            own = (it for it in folders if self._project.has_scripts(it))
-            scripted += [folder or "the project" for folder in own]
+        scripted += [folder or "the project" for folder in self._scripted_folders]
         foreign = (split_place(it)[1] for it in self._plan.foreign)
-        if reason := why_installer_runs(scripted, foreign):
-            commands.append(
-                InstallerCommand((*_COMPLETE, *_options(self._project.request)), reason)
-            )
+        options = _options(self._project.request)
+        if (reason := why_installer_runs(scripted, foreign)) and self._scripts:
+            tree.write(ORDER, self._order())
+            job = self._scripts.run
+            commands.append(InstallerCommand(("npm", "ci", *options), reason, job=job))
+        elif reason:
+            commands.append(InstallerCommand((*_COMPLETE, *options), reason))
         settle = partial(make_runnable, own_commands)
         dropped = [split_place(it)[1] for it in self._existing.dropped()]
-        committing = self._existing.committing
+        archives = self._plan.archives if reason and self._scripts else ()
+        places = [(place, it.name, it.version) for it in archives for place in it.places]
+        committing = partial(self._existing.committing, places)
         return TreeChanges(
             remove, [HIDDEN_LOCKFILE], dropped, commands, settle, self._unapproved(), committing
         )
+
+    def _order(self) -> bytes:
+        """For npm_scripts.cjs."""
+        linked = (place for place, it in self._plan.links.items() if it in self._scripted_folders)
+        events = [
+            it for it in _OWN_EVENTS if "" in self._scripted_folders and it not in self._first
+        ]
+        order = {"places": [*sorted(self._unbuilt), *linked], "events": events}
+        return msgspec.json.encode(order | {"hidden": msgspec.Raw(self._hidden_lockfile(set()))})
 
     def _unapproved(self) -> list[str]:
         """npm's warning, which spares the packages that the project has denied by name."""
@@ -232,11 +259,11 @@ class NpmLayout(Layout):
                     tree.write(f"{place}/{path}", with_unix_shebang(script) or script, True)
         return links, own_commands
 
-    def _hidden_lockfile(self) -> bytes:
+    def _hidden_lockfile(self, without: set[str]) -> bytes:
         packages: object = msgspec.Raw(self._plan.hidden)
-        if self._left_to_npm:
+        if without:
             entries = msgspec.json.decode(self._plan.hidden, type=dict[str, msgspec.Raw])
-            packages = {key: it for key, it in entries.items() if key not in self._left_to_npm}
+            packages = {key: it for key, it in entries.items() if key not in without}
         manifest = self._project.manifest()
         head = {"name": manifest.get("name") or self.base.name}
         head |= {"version": manifest["version"]} if manifest.get("version") else {}
@@ -259,6 +286,16 @@ def takes_only_locked(request: InstallRequest) -> bool:
     except (NotUnderstood, KeelError):
         return False
     return True
+
+
+def _npms_scripts(project: JsProject, settings: dict[str, Any]) -> NpmScripts | None:
+    """None if its libraries are out of sight, as behind a version manager."""
+    node, npm = project.machine.program("node"), project.machine.package_of("npm")
+    if not (node and npm and project.machine.major("npm") >= 10):
+        return None
+    if settings.get("strict-allow-scripts"):  # which npm checks before it changes the tree
+        return None
+    return NpmScripts(node, str(npm), str(project.root), _options(project.request))
 
 
 def _modules_of(folder: str) -> str:

@@ -12,6 +12,7 @@ from keelmirror.install.trees.npm.project import NAME, NotUnderstood, table
 from keelmirror.toolchains.npm.scan.pnpm_lock import PnpmLock, PnpmPackage
 
 VIRTUAL_STORE = "node_modules/.pnpm"
+HOISTED = f"{VIRTUAL_STORE}/node_modules"
 LINK = "link:"
 # From a name to a snapshot's key, or to LINK and a folder within or beside the project.
 Needs = dict[str, str]

@@ -58,6 +58,7 @@ class PlannedSlot(msgspec.Struct, array_like=True, gc=False):
     bundles: bool
     needs: Needs
     has_optionals: bool  # in the lockfile, whether or not they are installed
+    is_optional: bool
 
     @property
     def place(self) -> str:
@@ -97,10 +98,10 @@ class PnpmPlanner:
         style, foreign = (_REVISION, self._pnpm.major, bool(self._pnpm.private)), set[str]()
         for key, (folder, _, (name, version, source, fields), needs) in graph.slots.items():
             integrity = str(source.get("integrity", ""))
+            is_optional = bool(table(self._lock.snapshots[key]).get("optional"))
             if is_foreign(key, graph.slots[key].package):
                 foreign.add(key)
             else:
-                is_optional = bool(table(self._lock.snapshots[key]).get("optional"))
                 archives.add(
                     name, version, integrity, str(source.get("tarball", "")), key, is_optional
                 )
@@ -108,7 +109,9 @@ class PnpmPlanner:
             units[folder] = fingerprint([style, integrity, needs])
             has_commands, bundles = bool(fields.get("hasBin")), "bundledDependencies" in fields
             has_optionals = bool(table(self._lock.snapshots[key]).get("optionalDependencies"))
-            slots[key] = PlannedSlot(folder, name, has_commands, bundles, needs, has_optionals)
+            slots[key] = PlannedSlot(
+                folder, name, has_commands, bundles, needs, has_optionals, is_optional
+            )
         for it in graph.lacking() if self._pnpm.major > 10 else ():
             if not self._project.is_absent(it.name, it.version):
                 raise NotUnderstood(f"{it.name} is needed, and is not made for this machine")

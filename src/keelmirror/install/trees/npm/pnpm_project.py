@@ -4,15 +4,18 @@ import hashlib
 import json
 import os
 import re
+import time
 from binascii import b2a_base64
 from collections import defaultdict
 from contextlib import suppress
-from functools import partial
+from fnmatch import fnmatchcase
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
 from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.documents import Table, yaml_documents
+from keelmirror.ecosystems.pins import as_node_decodes, read_bytes
 from keelmirror.ecosystems.semver_ranges import intersect, intervals, satisfies
 from keelmirror.errors import KeelError
 from keelmirror.install.trees.layout import OutOfDate
@@ -57,8 +60,10 @@ _IN_MANIFEST = {
 }
 _PATTERNS = ("hoist-pattern", "public-hoist-pattern")
 _HOISTING = (*_PATTERNS, "hoist", "shamefully-hoist", "hoist-workspace-packages")
-# From version 11 on, pnpm holds a lockfile against these, for which it asks the registry.
-_POLICIES = {"minimum-release-age": 0, "trust-policy": "off"}
+VERIFY_DEPS = "pnpm_config_verify_deps_before_run"
+_CREDENTIAL = re.compile("(^|:)[-_]")  # in the name of a setting, also as a variable has it
+_USUAL_AGE = 24 * 60  # minutes, from version 11 on
+_RULE = re.compile(rf"({NAME})(?:@(.+))?")
 _LOCKED_SETTINGS = {
     "autoInstallPeers": True,
     "dedupePeers": False,
@@ -70,6 +75,11 @@ _SECTIONS |= {"catalogs", "overrides", "packageExtensionsChecksum", "ignoredOpti
 _SECTIONS |= {"patchedDependencies"}  # pnpm applies them, and compares them with their files
 _PATH = re.compile(r"link:|file:|(workspace:)?(\.|/|~/)")
 _OVERRIDE = re.compile(rf"(?:({NAME})(?:@.*?)?(?<![ |@])>)?({NAME})(?:@(.*))?")
+
+_OF_CI = (  # the variables by which pnpm knows it
+    *("CI", "CI_APP_ID", "CI_BUILD_ID", "CI_BUILD_NUMBER", "CI_NAME", "CONTINUOUS_INTEGRATION"),
+    *("BUILD_ID", "BUILD_NUMBER", "RUN_ID", "TF_BUILD", "CODEBUILD_BUILD_ARN"),
+)
 
 
 class PnpmSettings:
@@ -92,12 +102,39 @@ class PnpmSettings:
         self.version = self.version or project.machine.version("pnpm") or "12.0.0"
         self.major = int(self.version.partition(".")[0])
         self.settings = older if self.major <= 10 else newer
+        self._config = config
         self._field, self._users, self._variables = field, users, variables
 
     def modules_folders(self) -> list[Path]:
         """Each member has its own state, unless they share a lockfile."""
         name = str(self.settings.get("modules-dir") or "node_modules")
         return [it / name for it in {self._project.root, *NpmProject(self._project.root).members}]
+
+    def exported(self) -> dict[str, str]:
+        """The plain settings, as pnpm 10 gives them to scripts."""
+        prefix = self._project.machine.prefix()
+        usual = {"registry": "https://registry.npmjs.org/", "@jsr:registry": "https://npm.jsr.io/"}
+        fixed = {"globalconfig": self._config / "rc", "npm-globalconfig": f"{prefix}/etc/npmrc"}
+        stated = {name: it for name, it in self.settings.items() if name not in self._field}
+        stated |= {"production": True} if "dev" in self._project.request.omit else {}
+        stated |= {"optional": False} if "optional" in self._project.request.omit else {}
+        if self._workspace and (check := self._project.request.env.get(VERIFY_DEPS)):
+            stated["verify-deps-before-run"] = check
+        return {
+            re.sub(r"\W", "_", f"npm_config_{name}"): "true" if it is True else str(it or "")
+            for name, it in (usual | stated | fixed | {"frozen-lockfile": ""}).items()
+            if not (isinstance(it, dict | list) or _CREDENTIAL.search(name))
+        }
+
+    def is_in_ci(self) -> bool:
+        env = self._project.request.env
+        return bool(self.settings.get("ci", env.get("CI") != "false" and any(map(env.get, _OF_CI))))
+
+    def has_global_store(self) -> bool:
+        if self.major == 10 and self.is_in_ci():
+            return False
+        is_enabled = self.settings.get("enable-global-virtual-store")
+        return bool(is_enabled) or self.settings.get("virtual-store-type") == "global"
 
     def store(self) -> str:
         """Where pnpm keeps packages. It purges a tree whose state names another place."""
@@ -133,6 +170,8 @@ class PnpmProject(PnpmSettings):
             # It takes none of these from the user's file, and reads a variable's list as JSON.
             for name in (*users.keys() & _HOISTING, *variables.keys() & _PATTERNS):
                 raise NotUnderstood(f"the setting {name} is not in pnpm-workspace.yaml")
+        if self.major > 11:
+            self.settings = _with_permissions(self.settings)
         names = known.NPMRC_SETTINGS if self.major == 10 else known.PNPM_SETTINGS
         known.check_settings(self.settings, names, _DEFAULTS)
         for folder in project.members(self.patterns) if self.major == 10 else ():
@@ -141,17 +180,18 @@ class PnpmProject(PnpmSettings):
         catalogs = self.settings.get("catalog"), *table(self.settings.get("catalogs")).values()
         if any(isinstance(spec, dict | list) for it in catalogs for spec in table(it).values()):
             raise NotUnderstood("a catalog holds more than ranges")
-        if self.major > 10 and not self.settings.get("trust-lockfile"):
-            try:
-                check_defaults(self.settings, _POLICIES)
-            except NotUnderstood as reason:
-                raise NotUnderstood(f"{reason}, and trust-lockfile is not set") from None
-        self.has_default_age = self.major > 10 and not self.settings.get("trust-lockfile")
-        self.has_default_age &= self.settings.get("minimum-release-age") is None
+        # From version 11 on, pnpm holds a lockfile against its policies.
+        checks_lockfile = self.major > 10 and not self.settings.get("trust-lockfile")
+        if checks_lockfile and (policy := self.settings.get("trust-policy")) not in (None, "off"):
+            raise NotUnderstood(
+                f"the setting trust-policy is {str(policy)[:80]}, and trust-lockfile is not set"
+            )
+        age = self.settings.get("minimum-release-age") if checks_lockfile else 0
+        if not (age is None or re.fullmatch("[0-9]{1,9}", str(age))):
+            raise NotUnderstood(f"the setting minimum-release-age is {str(age)[:80]}")
+        self._least_age = 60 * int(_USUAL_AGE if age is None else age)
         self.blocks_exotic_dependencies = (
-            self.major > 10
-            and not self.settings.get("trust-lockfile")
-            and self.settings.get("block-exotic-subdeps") is not False
+            checks_lockfile and self.settings.get("block-exotic-subdeps") is not False
         )
         if any((project.root / f".pnpmfile.{it}").exists() for it in ("cjs", "mjs")):
             raise NotUnderstood("the project has a .pnpmfile")
@@ -174,29 +214,48 @@ class PnpmProject(PnpmSettings):
             "*" if settings.get("shamefully-hoist") else settings.get("public-hoist-pattern")
         )
 
+    def is_too_young(self, name: str, version: str, published: float) -> bool:
+        """Unless a plain entry of `minimumReleaseAgeExclude` spares it. pnpm knows the others."""
+        if not self._least_age or published <= time.time() - self._least_age:
+            return False
+        rules = [releases_in(it) for it in listed(self.settings.get("minimum-release-age-exclude"))]
+        return not all(rules) or not any(
+            it == f"{name}@{version}" or fnmatchcase(name, it) for each in rules for it in each
+        )
+
+    @cached_property
+    def patch_files(self) -> dict[str, bytes | None]:
+        """By the setting's key. None for one that is missing."""
+        stated = table(self.settings.get("patched-dependencies")).items()
+        paths = ((key, self._project.root / str(name)) for key, name in stated)
+        return {key: read_bytes(it) if os.path.isfile(it) else None for key, it in paths}
+
     def patches(self) -> dict[str, str]:
         """Each one's hash, as the lockfile has it. Empty if its file is missing."""
         found = {}
-        for key, name in table(self.settings.get("patched-dependencies")).items():
-            text = read_text(it) if os.path.isfile(it := self._project.root / str(name)) else None
-            content = (text or "").replace("\r\n", "\n").encode(errors="replace")
-            found[key] = "" if text is None else hashlib.sha256(content).hexdigest()
+        for key, file in self.patch_files.items():
+            content = as_node_decodes(file or b"").replace("\r\n", "\n").encode(errors="replace")
+            found[key] = "" if file is None else hashlib.sha256(content).hexdigest()
         return found
 
     def allows_scripts(self, name: str) -> bool:
         """Whether the settings let this package's install scripts run, in some version of it."""
+        never = self.settings.get("never-built-dependencies")
+        return (
+            bool(self.settings.get("dangerously-allow-all-builds"))
+            or (never is not None and name not in listed(never))
+            or name in self._allowed
+        )
+
+    @cached_property
+    def _allowed(self) -> set[str]:
         settings = self.settings
         allowed = [key for key, it in table(settings.get("allow-builds")).items() if it is True]
         allowed += listed(settings.get("only-built-dependencies"))
         if path := settings.get("only-built-dependencies-file"):
             with suppress(OSError, ValueError):
                 allowed += listed(json.loads(read_text(self._project.root / str(path))))
-        never = settings.get("never-built-dependencies")
-        return (
-            bool(settings.get("dangerously-allow-all-builds"))
-            or (never is not None and name not in listed(never))
-            or any(f"{it}@".startswith(f"{name}@") for it in allowed)
-        )
+        return {it[:1] + it[1:].partition("@")[0] for it in map(str, allowed)}
 
     def is_version(self, wanted: object) -> bool:
         return not wanted or satisfies(self.version, str(wanted), True)
@@ -230,7 +289,7 @@ class PnpmProject(PnpmSettings):
         named = table(table(self.settings.get("catalogs")).get(name or "default"))
         return named or (table(self.settings.get("catalog")) if name in ("", "default") else {})
 
-    def _overrides(self) -> dict[str, str]:
+    def overrides(self) -> dict[str, str]:
         manifest = self._project.manifest()
         stated = table(self.settings.get("overrides"))
         if self.major == 10 and "overrides" not in self._workspace:
@@ -255,7 +314,7 @@ class PnpmProject(PnpmSettings):
             name: (str(locked.get(name, usual)), str(self.settings.get(_kebab(name), usual)))
             for name, usual in _LOCKED_SETTINGS.items()
         } | {
-            "overrides": (_texts(document.get("overrides")), self._overrides()),
+            "overrides": (_texts(document.get("overrides")), self.overrides()),
             "packageExtensions": (document.get("packageExtensionsChecksum"), _checksum(extensions)),
             "ignoredOptionalDependencies": (
                 set(map(str, listed(document.get("ignoredOptionalDependencies")))),
@@ -347,10 +406,30 @@ class PnpmProject(PnpmSettings):
     def _overridden(self, asker: str, name: str, spec: str) -> list[str]:
         return [
             value
-            for key, value in self._overrides().items()
+            for key, value in self.overrides().items()
             if (parts := _OVERRIDE.fullmatch(key)) and parts[2] == name
             if parts[1] in (None, asker) and (parts[3] in (None, spec) or intersect(parts[3], spec))
         ]
+
+
+def releases_in(rule: object) -> list[str]:
+    """The name in one of pnpm's rules, with each of its exact versions. Empty for another form."""
+    if not (parts := _RULE.fullmatch(str(rule))) or parts[1].startswith("!"):
+        return []
+    versions = [it.strip() for it in parts[2].split("||")] if parts[2] else []
+    if any(semver.clean(it) != it or "*" in parts[1] for it in versions):
+        return []
+    return [f"{parts[1]}@{it}" for it in versions] or [parts[1]]
+
+
+def _with_permissions(settings: Table) -> Table:
+    """If those decide only on builds, they outrank `allowBuilds` and become part of it."""
+    stated = settings.get("permissions")
+    if not isinstance(stated, dict) or any(table(it).keys() != {"build"} for it in stated.values()):
+        return settings
+    builds = table(settings.get("allow-builds")) | {key: it["build"] for key, it in stated.items()}
+    others = {name: it for name, it in settings.items() if name != "permissions"}
+    return others | {"allow-builds": builds}
 
 
 def _check_fields(lock: PnpmLock, own_locks: list[PnpmLock]) -> None:

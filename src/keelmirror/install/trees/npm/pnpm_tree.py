@@ -5,18 +5,18 @@ import os
 import re
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import cached_property, partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from keelmirror.ecosystems.documents import yaml_documents
-from keelmirror.ecosystems.pins import READ_ERRORS, Holding, as_node_decodes, read_bytes
+from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
 from keelmirror.errors import KeelError
 from keelmirror.install.trees.layout import (
     InstallerCommand,
-    InstallRequest,
     Layout,
     LockedArchive,
     Placement,
@@ -40,8 +40,11 @@ from keelmirror.install.trees.npm.commands import (
 from keelmirror.install.trees.npm.existing import CURRENT_LOCKFILE, MODULES_STATE, ExistingTree
 from keelmirror.install.trees.npm.generated import ScriptOutput
 from keelmirror.install.trees.npm.origins import Origins
+from keelmirror.install.trees.npm.patches import FileChange, parse_patch
 from keelmirror.install.trees.npm.plans import kept_plan, strongest_hashes
-from keelmirror.install.trees.npm.pnpm_graph import LINK, VIRTUAL_STORE, Needs
+from keelmirror.install.trees.npm.pnpm_builds import PnpmBuilds
+from keelmirror.install.trees.npm.pnpm_graph import HOISTED, LINK, VIRTUAL_STORE, Needs
+from keelmirror.install.trees.npm.pnpm_note import COMPARED_WITH, WORKSPACE_STATE, workspace_state
 from keelmirror.install.trees.npm.pnpm_plan import (
     PlannedSlot,
     PnpmPlan,
@@ -49,30 +52,32 @@ from keelmirror.install.trees.npm.pnpm_plan import (
     current_lockfile,
     with_dependents,
 )
-from keelmirror.install.trees.npm.pnpm_project import PnpmProject, PnpmSettings
+from keelmirror.install.trees.npm.pnpm_project import PnpmProject
+from keelmirror.install.trees.npm.pnpm_scripts import SKIPPED_SCRIPT
+from keelmirror.install.trees.npm.pnpm_whole import frozen_install, left_to_pnpm
 from keelmirror.install.trees.npm.project import (
     INSTALL_SCRIPTS,
     JsProject,
     Manifest,
     NotUnderstood,
     table,
-    whole_install,
     why_installer_runs,
 )
-from keelmirror.install.trees.npm.shims import PackageCommand, read_commands, shim
+from keelmirror.install.trees.npm.shims import CommandFolders, Offer, offered_by, parse_manifest
 from keelmirror.install.trees.npm.staying import holding_of
+from keelmirror.toolchains.npm.installers.pnpm_state import name_store
 from keelmirror.toolchains.npm.scan.pnpm_lock import NEEDS
 from keelmirror.toolchains.npm.scan.ways_out import way_out_of
 from keelmirror.verify.leaves import Entry
 
-_WORKSPACE_STATE = "node_modules/.pnpm-workspace-state-v1.json"
-_HOISTED = f"{VIRTUAL_STORE}/node_modules"
-_DEFAULT_AGE_SECONDS = 24 * 3600
+if TYPE_CHECKING:
+    from keelmirror.install.gated import GatedRunner
+
+_PATCHED = re.compile(r"[^(:]*\(patch_hash=(\w+)\)")  # of a key
+_DECISIVE_FIELDS = "name", "version", "scripts", "gypfile", "bin", "directories", "engines"
+_BUNDLE = "bundle:"  # before a key, for the commands of what that package bundles
 _AT_A_COMMIT = re.compile(r"[^(]*:[^(]*[0-9a-f]{40}")  # of a key, also for a git host's tarball
 _GIT_SCRIPTS = ("prepare", "prepublish", "prepack", "publish")  # which pnpm runs as it fetches
-
-# Commands, each with the folder of its package.
-Offered = list[tuple[str, PackageCommand]]
 
 
 class PnpmLayout(Layout):
@@ -83,9 +88,9 @@ class PnpmLayout(Layout):
         self.way_out = way_out_of(lockfile, lockfile.name)
         self._project, self._lock, request = project, read_bytes(lockfile), project.request
         self._pnpm = pnpm = PnpmProject(project)
+        if minutes := pnpm.settings.get("minimum-release-age"):
+            self.least_age = f"{minutes} minutes"
         self._runs_scripts = not (request.ignore_scripts or pnpm.settings.get("ignore-scripts"))
-        if self._runs_scripts:
-            project.check_early_scripts(["pnpm:devPreinstall", *["preinstall"] * (pnpm.major > 10)])
         try:
             self._plan = plan = kept_plan(
                 project,
@@ -96,21 +101,37 @@ class PnpmLayout(Layout):
             )
         except NotUnderstood as reason:
             raise self.hand_over(str(reason)) from None
+        # Without these, pnpm adds the packages that have scripts or patches, and runs the scripts.
+        builds = PnpmBuilds.of(project, pnpm) if self._runs_scripts else None
+        self._patches = _patches_for(plan.foreign, pnpm) if builds else {}
+        if self._patches:
+            self._plan = plan = msgspec.structs.replace(plan, foreign=set(), bound=set())
+        self._builds = builds = None if plan.foreign else builds
+        self._begin()
         self._slots = plan.slots
         # Some registries' listings lack commands. pnpm finds those of direct dependencies anyway.
         self._direct = {key for needs in plan.importers.values() for key in needs.values()}
         self._modules = [os.path.normpath(f"{it}/node_modules") for it in plan.importers]
-        shared = {_HOISTED, *(f"{it}/node_modules" for it in plan.units)}
+        shared = {HOISTED, *(f"{it}/node_modules" for it in plan.units)}
         existing = ExistingTree(request, self.base, self._modules, plan.units, shared)
-        self._existing = existing
+        self._existing, self.stamp_key = existing, existing.stamp_key
         existing.leave(plan.slots[key].folder for key in plan.bound)
         if self._runs_scripts or plan.foreign:
-            existing.kept -= existing.scripted
+            slots = ((key, it) for key, it in plan.slots.items() if it.folder in existing.scripted)
+            existing.kept -= {
+                it.folder for k, it in slots if not builds or builds.verdict(k) is not False
+            }
+        self._scripted = [it for it in plan.importers if project.has_scripts(it, self._not_run(it))]
+        names = {it.name for it in plan.slots.values()} if self._runs_scripts else ()
+        self.runs_commands = bool(plan.foreign or (self._runs_scripts and self._scripted))
+        self.runs_commands |= any(map(pnpm.allows_scripts, names))
         kept = {key for key, slot in plan.slots.items() if slot.folder in existing.kept}
         self._keys = existing.places_to_fill(plan.archives, kept, plan.bound)
         self.archives = list(self._keys)
-        self._commands: dict[str, Offered] = {}  # by key
-        self._bundled: dict[str, Offered] = {}
+        self._bins = CommandFolders(str(self.base), pnpm.major, bool(pnpm.private), self._modules)
+        own = (PackageFolder(self.base / it) for it in self._scripted)
+        self._is_for_pnpm = not builds or any(map(builds.lacks_node_gyp, own))  # to run the scripts
+        self._unreviewed: set[str] = set()  # keys with scripts that are neither allowed nor denied
         self._left_to_pnpm = set(plan.bound)
         self._own_commands: list[Path] = []
         self._built: list[str] = []  # the releases that stay as a script has left them
@@ -125,19 +146,25 @@ class PnpmLayout(Layout):
 
     @staticmethod
     def unsupported(project: JsProject, reason: str) -> Unsupported:
-        """pnpm would keep what is no longer needed for a week, stopped or not."""
-        env = {f"{it}_config_modules_cache_max_age": "0" for it in ("npm", "pnpm")}
-        request = project.request
-        (command,) = whole_install(request, _frozen_install(request), reason, **env).commands
-        with suppress(NotUnderstood, *READ_ERRORS):  # pnpm says best what is wrong with them
-            store = os.path.dirname((pnpm := PnpmSettings(project)).store())
-            states = (it / os.path.basename(MODULES_STATE) for it in pnpm.modules_folders())
-            at_end = partial(_in_turn, *(partial(_name_store, it, store) for it in states))
-            command = command._replace(at_end=at_end)
-        return Unsupported(command)
+        return left_to_pnpm(project, reason)
 
     def hand_over(self, reason: str) -> Unsupported:
         return self.unsupported(self._project, reason)
+
+    def _begin(self) -> None:
+        project, pnpm, builds = self._project, self._pnpm, self._builds
+        stated = table(project.manifest().get("scripts"))
+        names = ["pnpm:devPreinstall", *["preinstall"] * (pnpm.major > 10)] * self._runs_scripts
+        names = [it for it in project.own_scripts(names) if stated[it] != SKIPPED_SCRIPT]
+        is_known = "devDependencies" in pnpm.kinds or "pnpm:devPreinstall" not in names
+        is_known &= not (builds and builds.lacks_node_gyp(PackageFolder(self.base)))
+        job = builds.first_scripts(names).run if builds and names and is_known else None
+        project.begin_with(names, frozen_install(project.request), job)
+
+    def _not_run(self, folder: str) -> list[str]:
+        """Of the scripts of one of the project's folders, once the tree is laid."""
+        is_first = self._builds and folder == "." and self._pnpm.major > 10
+        return ["prepublish"] * (self._pnpm.major > 11) + ["preinstall"] * bool(is_first)
 
     def local_archives(self) -> list[Holding]:
         return self._project.local_archives(self._plan.sources)
@@ -146,8 +173,7 @@ class PnpmLayout(Layout):
         return self._staying
 
     def is_too_young(self, entry: Entry) -> bool:
-        """pnpm knows the exceptions to its minimum age, so it is asked about a young release."""
-        return self._pnpm.has_default_age and entry.published > time.time() - _DEFAULT_AGE_SECONDS
+        return self._pnpm.is_too_young(entry.project, entry.version, entry.published)
 
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:
         def listing() -> list[str]:
@@ -160,31 +186,29 @@ class PnpmLayout(Layout):
         has_scripts = _has_scripts(package)
         for key in self._keys[archive]:
             slot = self._slots[key]
-            own = self._read(slot.place, package, listing) if self._may_have_commands(key) else []
-            self._commands[key], files = (
-                own,
-                [it.path for _, it in own if it.exists],
-            )
+            own = offered_by(slot.place, package, listing) if self._may_have_commands(key) else []
+            self._bins.offered[key], files = own, [it.path for _, it in own if it.exists]
             if slot.bundles:
                 for start in _bundled(listing()):
-                    inner = self._read(slot.place, package, listing, start)
-                    self._bundled.setdefault(key, []).extend(inner)
+                    inner = offered_by(slot.place, package, listing, start)
+                    self._bins.offered.setdefault(_BUNDLE + key, []).extend(inner)
                     files += [start + it.path for _, it in inner if it.exists]
-            others = {name: it for name, it in slot.needs.items() if name != slot.name}
-            links = self._links(f"{slot.folder}/node_modules", others)
+            links = self._links_of(slot)
             if slot.name in slot.needs:
                 links |= self._namesake_link(slot, package)
             if has_scripts and self._has_build(key, archive, package, files):
                 self._examine_build(key, package, files)
                 self._kept_builds.add(key)
-                del self._commands[key]  # a build may have put a binary in a script's place
+                del self._bins.offered[key]  # a build may have put a binary in a script's place
                 self._built.append(str(archive.target.release))
                 self._existing.keep_build(slot.folder)
                 tree.add(links, {})
                 continue
             if has_scripts:
                 self._existing.scripted.add(slot.folder)
-            if has_scripts and (self._runs_scripts or self._plan.foreign):
+            if self._builds and (has_scripts or ".hooks" in package.top_names):
+                self._plan_build(self._builds, key, package)
+            elif has_scripts and (self._runs_scripts or self._plan.foreign):
                 self._left_to_pnpm.add(key)
                 self._existing.leave([slot.folder])
                 continue
@@ -192,8 +216,47 @@ class PnpmLayout(Layout):
             fixed = {it: new for it in mended if (new := with_unix_shebang(package.read(it)))}
             for path, content in fixed.items():
                 tree.write(f"{slot.place}/{path}", content, executable=True)
-            tree.link(package, Placement(slot.place, "", list(fixed), files))
+            patched = self._patch(key, package, files, tree) if key in self._patches else []
+            tree.link(
+                package,
+                Placement(
+                    slot.place, "", [*fixed, *patched], [it for it in files if it not in patched]
+                ),
+            )
             tree.add(links, {})
+
+    def _patch(
+        self, key: str, package: StoredPackage, commands: list[str], tree: StagedTree
+    ) -> list[str]:
+        """Gives the paths that it has changed. None may decide what is built or linked."""
+        executable = {*commands, *(it.path for it in package.files if it.executable)}
+        for change in self._patches[key]:
+            try:
+                new = change.applied_to(package)
+            except NotUnderstood as reason:
+                raise self.hand_over(f"{reason} of {self._slots[key].name}") from None
+            path = change.path
+            old = package.read(path) if path in package else None
+            named = [it.path for _, it in self._bins.offered[key]]  # also those without a file
+            if _decisive_part(path, old, named) != _decisive_part(path, new, named):
+                raise self.hand_over(f"a patch changes how {self._slots[key].name} is installed")
+            if new is not None:
+                is_executable = change.is_executable or path in executable
+                tree.write(f"{self._slots[key].place}/{path}", new, is_executable)
+        return [it.path for it in self._patches[key]]
+
+    def _links_of(self, slot: PlannedSlot) -> dict[str, str]:
+        others = {name: it for name, it in slot.needs.items() if name != slot.name}
+        return self._links(f"{slot.folder}/node_modules", others)
+
+    def _plan_build(self, builds: PnpmBuilds, key: str, package: StoredPackage) -> None:
+        if verdict := builds.verdict(key):
+            self._is_for_pnpm |= builds.lacks_node_gyp(package)
+            self._bins.unbuilt.add(key)
+        elif verdict is None:
+            self._unreviewed.add(key)
+        if verdict is not False:
+            self._existing.leave([self._slots[key].folder])
 
     def _namesake_link(self, slot: PlannedSlot, package: StoredPackage) -> dict[str, str]:
         """What a package needs under its own name goes inside it. pnpm 12 leaves that out."""
@@ -209,7 +272,7 @@ class PnpmLayout(Layout):
 
     @cached_property
     def _hoisted(self) -> dict[str, str]:
-        return self._links(_HOISTED, self._plan.private)
+        return self._links(HOISTED, self._plan.private)
 
     def _has_build(
         self, key: str, archive: LockedArchive, package: StoredPackage, commands: list[str]
@@ -276,82 +339,77 @@ class PnpmLayout(Layout):
     def _hand_over_for_build(self, name: str) -> Unsupported:
         return self.hand_over(f"{name} may have been built, and no script is to run now")
 
-    def _read(
-        self, place: str, files: PackageFiles, listing: Callable[[], Iterable[str]], start: str = ""
-    ) -> Offered:
-        if f"{start}package.json" not in files:
-            return []
-        manifest = _manifest(files.read(f"{start}package.json"))
-        return [
-            (f"{place}/{start}"[:-1], it) for it in read_commands(manifest, files, listing, start)
-        ]
-
     def _place(self, key: str) -> str:
         return key[len(LINK) :] if key.startswith(LINK) else self._slots[key].place
 
     def _may_have_commands(self, key: str) -> bool:
         return key in self._direct or key.startswith(LINK) or self._slots[key].has_commands
 
-    def _stated(self, keys: Iterable[str]) -> Offered:
+    def _stated(self, keys: Iterable[str]) -> list[Offer]:
         """Of those that the lockfile says have commands."""
-        return self._offered(
+        return self._offers(
             it for it in keys if it not in self._slots or self._slots[it].has_commands
         )
 
-    def _offered(self, keys: Iterable[str]) -> Offered:
-        found = []
-        for key in keys:
-            if key not in self._commands:  # it is in place, or a folder of the project
-                self._commands[key] = own = []
-                if self._may_have_commands(key):
-                    files = PackageFolder(self.base / self._place(key))
-                    own += self._read(self._place(key), files, files.listing)
-                    if key.startswith(LINK) and self._pnpm.major < 11:
-                        paths = (it.path for _, it in own if it.exists)
-                        self._own_commands += [files.folder / it for it in paths]
-            found += self._commands[key]
+    def _offers(self, keys: Iterable[str]) -> list[Offer]:
+        found = [(key, self._place(key), False) for key in keys if self._may_have_commands(key)]
+        for key, place, _ in found:
+            if key not in self._bins.offered:  # it is in place, or a folder of the project
+                own = self._bins.read(key, place)
+                if key.startswith(LINK) and self._pnpm.major < 11:
+                    self._own_commands += [
+                        self.base / place / it.path for _, it in own if it.exists
+                    ]
         return found
 
-    def _shims(self, modules: str, *offers: Offered) -> dict[str, bytes]:
-        """A name goes to the first of the offers that has it."""
-        chosen = {
-            command.name: (place, command)
-            for offered in reversed(offers)
-            for place, command in sorted(offered, key=lambda it: it[1].rank(self._pnpm.major))
-        }
-        found, folder = {}, f"{modules}/.bin"
-        is_shared = modules == _HOISTED or modules in self._modules
-        for name, (place, command) in chosen.items():
-            if command.exists or self._pnpm.major > 10:
-                if any(mark in word for word in command.interpreter for mark in "\"'\\$"):
-                    raise self.hand_over(f"the shebang of the command {name} needs a shell")
-                around = _modules_around(place)
-                node_path = [around and f"{place}/node_modules", around, _HOISTED]
-                if is_shared and self._pnpm.major == 11 and not command.has_folder:
-                    node_path = [*dict.fromkeys([f"{place}/node_modules", modules, _HOISTED])]
-                found[f"{folder}/{name}"] = shim(
-                    self._relative(f"{place}/{command.path}", folder),
-                    command.interpreter,
-                    [self._relative(it, folder) for it in node_path if it and self._pnpm.private],
+    def _shims(self, modules: str, *groups: list[Offer]) -> dict[str, bytes]:
+        self._bins.offers[modules] = [*groups]
+        try:
+            return self._bins.shims(modules)
+        except NotUnderstood as reason:
+            raise self.hand_over(str(reason)) from None
+
+    def _slots_shims(self) -> dict[str, bytes]:
+        """One that stays gets none now, but may once a package that it needs is built."""
+        found, unbuilt = dict[str, bytes](), self._bins.unbuilt
+        for key, slot in self._slots.items():
+            is_kept = slot.folder in self._existing.kept
+            if key in self._left_to_pnpm or (is_kept and unbuilt.isdisjoint(slot.needs.values())):
+                continue
+            if is_kept and slot.bundles:
+                files = PackageFolder(self.base / slot.place)
+                starts = _bundled(
+                    str(it.relative_to(files.folder))
+                    for it in files.folder.glob("node_modules/**/package.json")
                 )
+                self._bins.offered[_BUNDLE + key] = [
+                    it
+                    for start in starts
+                    for it in offered_by(slot.place, files, files.listing, start)
+                ]
+            offers = self._stated(slot.needs.values())
+            is_built = self._builds and (
+                slot.folder in self._existing.scripted or key in self._patches
+            )
+            if is_built and self._pnpm.major == 10:
+                self._bins.bare.add(f"{slot.place}/node_modules")
+            if self._pnpm.major > 11 or is_built:
+                offers += ((key, place, True) for _, place, _ in self._stated([key]))
+            bundled = [(_BUNDLE + key, "", False)] * (_BUNDLE + key in self._bins.offered)
+            if offers or bundled:
+                shims = self._shims(f"{slot.place}/node_modules", bundled, offers)
+                found |= {} if is_kept else shims
         return found
-
-    def _relative(self, path: str, folder: str) -> str:
-        if path.startswith("node_modules/"):  # many times quicker than relpath
-            for start in (f"{VIRTUAL_STORE}/", "node_modules/", ""):
-                if path.startswith(start) and f"{folder}/".startswith(start):
-                    return "../" * f"{folder}/".count("/", len(start)) + path[len(start) :]
-        return os.path.relpath(os.path.join(self.base, path), f"{self.base}/{folder}")
 
     def _links(self, modules: str, needs: Needs) -> dict[str, str]:
         paths = ((f"{modules}/{name}", self._place(key)) for name, key in needs.items())
-        return {path: self._relative(place, path.rpartition("/")[0]) for path, place in paths}
+        return {path: self._bins.relative(place, path.rpartition("/")[0]) for path, place in paths}
 
     def _shared_shims(self) -> dict[str, bytes]:
         """Those of the project's folders, and of what is hoisted."""
         plan = self._plan
         hoisted = (it for it in plan.private.values() if it in self._slots)
-        found = self._shims(_HOISTED, self._stated(hoisted))
+        found = self._shims(HOISTED, self._stated(hoisted))
         for folder, needs in plan.importers.items():
             offers = (
                 needs.values(),
@@ -359,24 +417,18 @@ class PnpmLayout(Layout):
                 plan.peers[folder],
             )
             modules = os.path.normpath(f"{folder}/node_modules")
-            found |= self._shims(modules, *map(self._offered, offers))
+            found |= self._shims(modules, *map(self._offers, offers))
         return found
 
     def finish(self, tree: StagedTree) -> TreeChanges:
-        left = map(self._slots.__getitem__, self._left_to_pnpm if self._runs_scripts else ())
+        left = map(
+            self._slots.__getitem__,
+            self._left_to_pnpm | self._bins.unbuilt if self._runs_scripts else (),
+        )
         building = [it.folder for it in left if self._pnpm.allows_scripts(it.name)]
         output = ScriptOutput(self._project.request, self.base, building, self._pnpm.kinds)
         self._existing.to_generate_again = output.own
-        plan, files = self._plan, dict[str, bytes]()
-        for key, slot in self._slots.items():
-            if slot.folder not in self._existing.kept and key not in self._left_to_pnpm:
-                offered = self._stated(slot.needs.values())
-                if self._pnpm.major > 11:
-                    offered += (it for it in self._stated([key]) if it[1].exists)
-                if offered or key in self._bundled:
-                    files |= self._shims(
-                        f"{slot.place}/node_modules", self._bundled.get(key, []), offered
-                    )
+        plan, files = self._plan, self._slots_shims()
         public, private = plan.public, plan.private
         links = dict(self._hoisted)
         for modules, (folder, needs) in zip(self._modules, plan.importers.items(), strict=True):
@@ -392,53 +444,80 @@ class PnpmLayout(Layout):
         # pnpm takes the packages that it finds on trust, so it gets only the strays if it can.
         if VIRTUAL_STORE in self._existing.strays:
             raise self.hand_over(f"keel did not lay {VIRTUAL_STORE}")
-        scripted = [
-            it for it in plan.importers if self._project.has_scripts(it, self._pnpm.major < 12)
-        ]
-        state, markers = self._modules_state(public, private, scripted), []
+        scripted, reason = self._scripted, self._why_pnpm_runs()
+        state = self._modules_state(public, private, scripted)
         described = [self._lock, repr([state, self._pnpm.settings]), self._runs_scripts]
         is_same = self._existing.has_state(described, MODULES_STATE, CURRENT_LOCKFILE)
-        is_noted = is_same and (self.base / _WORKSPACE_STATE).is_file()
-        reason = self._why_pnpm_runs(scripted)
-        if self._existing.is_changed or not is_same:
-            if is_noted and not reason:
-                tree.write(_WORKSPACE_STATE, read_bytes(self.base / _WORKSPACE_STATE))
-            state["prunedAt"] = time.strftime("%a, %d %b %Y %H:%M:%S GMT", time.gmtime())
-            tree.write(MODULES_STATE, msgspec.json.format(msgspec.json.encode(state)))
-            tree.write(CURRENT_LOCKFILE, self._current_lockfile(bool(reason)))
-            if self._pnpm.major > 11 and self._pnpm.private and (self._slots or public):
-                tree.mkdir(_HOISTED)
-            markers = [_WORKSPACE_STATE, MODULES_STATE, CURRENT_LOCKFILE]
-        commands, buildable = [], self._left_to_pnpm | self._kept_builds
-        buildable |= {k for k, it in self._slots.items() if it.folder in self._existing.scripted}
-        places = [(self._pattern(key), self._locked(key)) for key in buildable]
-        note_origins = partial(self._origins.record, places)
+        is_noted = is_same and (self.base / WORKSPACE_STATE).is_file()
+        state["prunedAt"] = time.strftime("%a, %d %b %Y %H:%M:%S GMT", time.gmtime())
+        note = self._note(is_noted)
         settling: list[Callable[[], None]] = [partial(make_runnable, self._own_commands)]
         if not (reason or is_noted) and self._would_undo(scripted):
             reason = "pnpm has to note how this tree was installed before it runs a script"
             settling.append(self._existing.accepting(MODULES_STATE, CURRENT_LOCKFILE))
+        job = None if reason else self._scripts(state, note)
+        markers, pending = [], self._bins.unbuilt | (self._unreviewed if reason else set())
+        if self._existing.is_changed or not is_same:
+            # Until they are built, pnpm's next install would build them. Before version 12, it
+            # builds only what its lockfile of the tree lacks.
+            if self._pnpm.major > 11:
+                state = state | {"pendingBuilds": [*state["pendingBuilds"], *sorted(pending)]}
+            elif reason:
+                self._left_to_pnpm |= pending
+            if reason or not pending or self._pnpm.major > 11:
+                tree.write(CURRENT_LOCKFILE, self._current_lockfile(bool(reason)))
+            tree.write(MODULES_STATE, _as_json(state))
+            if self._pnpm.major > 11 and self._pnpm.private and (self._slots or public):
+                tree.mkdir(HOISTED)
+            markers = [WORKSPACE_STATE, MODULES_STATE, CURRENT_LOCKFILE]
+        if note and not (reason or job) and (markers or not is_noted):
+            tree.write(WORKSPACE_STATE, note)
+            markers = markers or [WORKSPACE_STATE]
+        commands, buildable = [], self._left_to_pnpm | self._kept_builds
+        buildable |= {k for k, it in self._slots.items() if it.folder in self._existing.scripted}
+        places = [(self._pattern(key), self._locked(key)) for key in buildable]
+        note_origins = partial(self._origins.record, places)
+        argv, in_the_way = frozen_install(self._project.request), sorted(output.others)
+        # Any pnpm below the gate, also one that a script starts, leaves it naming keel's store.
+        own_store = partial(
+            name_store, self.base / MODULES_STATE, os.path.dirname(state["storeDir"])
+        )
+        if job:
+            names = [self._slots[key].name for key in self._bins.unbuilt]
+            why = why_installer_runs(names + _named(scripted), ())
+            at_end = partial(_in_turn, own_store, output.record, note_origins)
+            commands.append(
+                InstallerCommand(argv, why, at_end=at_end, in_the_way=in_the_way, job=job)
+            )
         if reason:
             # Its cache of builds lacks what a script has written outside of its own package.
-            argv = (*_frozen_install(self._project.request), "--config.side-effects-cache=false")
+            argv += ("--config.side-effects-cache=false",)
             env = {"pnpm_config_trust_lockfile": "true"}
             # pnpm 12 clears .bin whenever it has work to do, which without keel it might not have.
             restore = restoring(self._existing.other_commands())
             at_end = partial(_in_turn, restore, output.record, note_origins)
             commands.append(
-                InstallerCommand(argv, reason, env, at_end=at_end, in_the_way=sorted(output.others))
+                InstallerCommand(argv, reason, env, at_end=at_end, in_the_way=in_the_way)
             )
-            store = os.path.dirname(state["storeDir"])
-            settling.insert(0, partial(_name_store, self.base / MODULES_STATE, store))
+            settling.insert(0, own_store)
         dropped = [it.rpartition("/")[2].replace("+", "/", 1) for it in self._existing.dropped()]
         warnings = [
             f"{name} may have been built, but not from files that keel has seen, so it is laid"
             f" again. To build it: keel run -- pnpm rebuild {name}"
             for name in sorted(self._unbuilt_again)
         ]
+        if self._unreviewed and not reason:
+            names = sorted({self._slots[key].name for key in self._unreviewed})
+            warnings.append(
+                f"as under pnpm, the install scripts of {', '.join(names)} did not run, since"
+                " allowBuilds in pnpm-workspace.yaml does not allow them"
+            )
 
         @contextmanager
         def committing() -> Iterator[None]:
-            with self._existing.committing():
+            keys = ((key, it) for it in (plan.archives if job else ()) for key in it.places)
+            laid = [(self._slots[key].place, it.name, it.version) for key, it in keys]
+            with self._existing.committing(laid):
                 yield
             note_origins()
 
@@ -447,26 +526,51 @@ class PnpmLayout(Layout):
             remove, markers, dropped, commands, settle, warnings, committing, self._built
         )
 
-    def _why_pnpm_runs(self, scripted: list[str]) -> str:
-        """It adds what is missing, and runs its scripts and those of the `scripted` folders."""
+    def _why_pnpm_runs(self) -> str:
+        """It adds what is missing, and runs all the scripts that have not run."""
         plan, strays = self._plan, self._existing.strays
-        names = [self._slots[key].name for key in self._left_to_pnpm - plan.bound]
-        names += ["the project" if it == "." else it for it in scripted]
+        keys, folders = self._left_to_pnpm - plan.bound, self._scripted * self._is_for_pnpm
+        keys |= self._bins.unbuilt if self._is_for_pnpm else set()
+        if self._builds and self._builds.is_strict:  # it refuses these, in its own words
+            keys |= self._unreviewed
+        names = [self._slots[key].name for key in keys] + _named(folders)
         foreign = (self._slots[key].name for key in plan.foreign)
         reason = why_installer_runs(names if self._runs_scripts else (), foreign)
         return reason or (f"keel did not lay {min(strays)}" if strays else "")
+
+    def _note(self, is_noted: bool) -> bytes:
+        """pnpm's own, if that still holds."""
+        if is_noted:
+            return read_bytes(self.base / WORKSPACE_STATE)
+        is_known = self._pnpm.major > 10
+        return workspace_state(self._project, self._pnpm, self._plan.importers) if is_known else b""
+
+    def _scripts(self, state: Manifest, note: bytes) -> Callable[["GatedRunner"], int] | None:
+        keys = self._bins.unbuilt
+        if not (self._builds and (keys or self._scripted)):
+            return None
+        built = {MODULES_STATE: _as_json(state)} if keys else {}
+        built |= (
+            {CURRENT_LOCKFILE: self._current_lockfile(False)}
+            if keys and self._pnpm.major < 12
+            else {}
+        )
+        ended = {WORKSPACE_STATE: note} if note else {}
+        return self._builds.scripts(self._plan, keys, self._scripted, self._bins, built, ended).run
 
     def _would_undo(self, scripted: list[str]) -> bool:
         """Before a script, pnpm may look for its own note of the last install. Without one it
         installs with none of this request's options, or else does as its setting says.
         """
+        if self._pnpm.version.rpartition(".")[0] in COMPARED_WITH:
+            return False
         request, check = self._project.request, self._pnpm.settings.get("verify-deps-before-run")
         # It turns that off for its own scripts, one of which may be this install.
         is_below = request.env.get("npm_config_user_agent", "").startswith("pnpm/")
         if self._pnpm.major > 10 and (check is None or (is_below and not check)):
             unbuilt = (it for it in self._slots.values() if it.folder in self._existing.scripted)
             builds = scripted or any(self._pnpm.allows_scripts(it.name) for it in unbuilt)
-            check = request.omit or (request.ignore_scripts and builds)
+            check = request.ignore_scripts and builds  # keel's note has the other options
         return bool(check and self._project.machine.program("pnpm"))
 
     def _current_lockfile(self, pnpm_runs: bool) -> bytes:
@@ -526,6 +630,7 @@ class PnpmLayout(Layout):
             "storeDir": self._pnpm.store(),
             "virtualStoreDir": ".pnpm",
             "virtualStoreDirMaxLength": self._pnpm.longest,
+            "ignoredBuilds": sorted({it.partition("(")[0] for it in self._unreviewed}) or None,
             "allowBuilds": self._pnpm.settings.get("allow-builds") if major > 10 else None,
         }
         return {key: value for key, value in state.items() if value is not None}
@@ -536,24 +641,37 @@ def _in_turn(*steps: Callable[[], None]) -> None:
         step()
 
 
-def _name_store(state: Path, store: str) -> None:
-    """`keel run` has a store of its own, and a plain pnpm would start afresh."""
-    from keelmirror.toolchains.npm.installers.pnpm import name_store
+def _patches_for(keys: Iterable[str], pnpm: PnpmProject) -> dict[str, list[FileChange]]:
+    """Empty unless each of these is a registry's package with a plain patch."""
+    files = {it: pnpm.patch_files[name] for name, it in pnpm.patches().items()}
+    hashes = {key: _PATCHED.match(key) for key in keys}
+    found = {key: it and parse_patch(files.get(it[1]) or b"") for key, it in hashes.items()}
+    return {key: it for key, it in found.items() if it} if all(found.values()) else {}
 
-    name_store(state, store)
+
+def _decisive_part(path: str, content: bytes | None, commands: list[str]) -> object:
+    name = path.rpartition("/")[2]
+    if name == "package.json" and content is not None:
+        fields = parse_manifest(content)
+        return [fields.get(it) for it in _DECISIVE_FIELDS]
+    if path in commands and content is not None:
+        return content.partition(b"\n")[0], b"\r" in content
+    is_decisive = name == "binding.gyp" or path.startswith((".hooks/", "node_modules/"))
+    return content is not None and is_decisive
 
 
-def _manifest(text: bytes) -> Manifest:
-    try:
-        return table(msgspec.json.decode(text.decode("utf-8-sig", "replace")))
-    except msgspec.DecodeError:
-        return {}
+def _named(folders: Iterable[str]) -> list[str]:
+    return ["the project" if it == "." else it for it in folders]
+
+
+def _as_json(state: Manifest) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(state))
 
 
 def _has_scripts(package: PackageFiles, names: Sequence[str] = INSTALL_SCRIPTS) -> bool:
     text = package.read("package.json") if "package.json" in package else b""
     may_have = any(f'"{it}"'.encode() in text for it in names)
-    scripts = table(_manifest(text).get("scripts")) if may_have else {}
+    scripts = table(parse_manifest(text).get("scripts")) if may_have else {}
     return any(map(scripts.get, names)) or "binding.gyp" in package
 
 
@@ -561,14 +679,3 @@ def _bundled(paths: Iterable[str]) -> list[str]:
     """The folders right inside a package's own node_modules, each with a slash."""
     found = (it for it in paths if it.startswith("node_modules/") and it.endswith("/package.json"))
     return [it[:-12] for it in found if it.count("/") == 2 + it.startswith("node_modules/@")]
-
-
-def _modules_around(place: str) -> str:
-    start, found, _ = place.rpartition("/node_modules/")
-    return start + found[:-1]
-
-
-def _frozen_install(request: InstallRequest) -> tuple[str, ...]:
-    options = {"--prod": "dev" in request.omit, "--no-optional": "optional" in request.omit}
-    options["--ignore-scripts"] = request.ignore_scripts
-    return "pnpm", "install", "--frozen-lockfile", *(it for it in options if options[it])

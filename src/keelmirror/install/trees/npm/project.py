@@ -2,10 +2,10 @@
 
 import os
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import product
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from keelmirror.ecosystems.npm.document import parse_json
 from keelmirror.ecosystems.pins import Holding, as_node_decodes, read_bytes
@@ -17,6 +17,9 @@ from keelmirror.install.trees.npm.machine import NodePlatform
 from keelmirror.toolchains.npm.scan.npmrc import listed, read_npmrc, typed_setting
 from keelmirror.toolchains.npm.scan.project import NpmProject, members_of, settings
 from keelmirror.toolchains.npm.scan.specs import local_tarball
+
+if TYPE_CHECKING:
+    from keelmirror.install.gated import GatedRunner
 
 Manifest = dict[str, Any]
 NAME = r"(?:@[\w.~'!()*-]+/)?(?!\.)[\w.~'!()*-]+"
@@ -75,15 +78,33 @@ class JsProject:
             raise NotUnderstood(f"{folder}/package.json has an unusual name")
         return name
 
-    def has_scripts(self, folder: str, prepublish: bool = True) -> bool:
+    def has_scripts(self, folder: str, but: Collection[str] = ()) -> bool:
         scripts = table(self.manifest(folder).get("scripts"))
-        names = [*_OWN_SCRIPTS, *["prepublish"] * prepublish]
+        names = (it for it in (*_OWN_SCRIPTS, "prepublish") if it not in but)
         return any(map(scripts.get, names)) or (self.root / folder / "binding.gyp").exists()
 
-    def check_early_scripts(self, names: Iterable[str]) -> None:
-        """Those that an installer runs before it changes the tree, or because it did."""
-        for name in filter(table(self.manifest().get("scripts")).get, names):
-            raise NotUnderstood(f"the project has a {name} script")
+    def own_scripts(self, names: Iterable[str]) -> list[str]:
+        """Those of them that the root has."""
+        return [*filter(table(self.manifest().get("scripts")).get, names)]
+
+    def begin_with(
+        self,
+        names: Sequence[str],
+        argv: tuple[str, ...],
+        job: "Callable[[GatedRunner], int] | None",
+    ) -> None:
+        """These scripts run before the tree changes, and may change the project. So it is planned
+        again after their `job`. Without one, or beside another tree, the installer does it all.
+        """
+        if not names or (job and self.request.has_begun):
+            return
+        reason = f"the project has a {names[0]} script"
+        others = (
+            it for name, each in self.request.lockfiles.items() if name != "npm" for it in each
+        )
+        if not job or any((self.root / it).exists() for it in others):
+            raise NotUnderstood(reason)
+        raise Unsupported(InstallerCommand(argv, reason, job=job, precedes="npm"))
 
     def local_archives(self, specs: Iterable[str]) -> list[Holding]:
         """The tarballs among the places that a lockfile names."""
@@ -121,8 +142,7 @@ class JsProject:
 
     def npm_settings(self, *, with_built_in: bool = True) -> dict[str, Any]:
         """The environment's outrank the project's, the user's, the machine's and then npm's own."""
-        env, node = self.request.env, self.machine.program("node")
-        nodes_prefix = node and os.path.normpath(f"{os.path.realpath(node)}/../..")
+        env, nodes_prefix = self.request.env, self.machine.prefix()
         own: dict[str, Any] = {}
         if with_built_in:  # a script called npm most likely starts the one that came with Node
             npm = self.machine.package_of("npm") or Path(

@@ -5,11 +5,18 @@ The readers load every kind of lockfile, so they are imported only once there is
 
 import os
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
-from keelmirror.ecosystems.pins import Holding
+import msgspec
+
+from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.ecosystems.targets import Target
+from keelmirror.install.trees.layout import InstallRequest
 from keelmirror.install.trees.npm.built import packages_below
+from keelmirror.install.trees.receipts import RECEIPTS_KEPT, lasting_path
 from keelmirror.toolchains.npm.scan.project import NpmProject
+from keelmirror.toolchains.records import load_record, save_record
 
 _MODULES = "node_modules"
 
@@ -40,14 +47,65 @@ def between(root: Path, members: Iterable[Path]) -> Iterator[Holding]:
         yield from at(folder.glob(f"{_MODULES}/[!.]*"))
 
 
-def in_workspace(folder: Path) -> list[Holding]:
-    """All that an installer has left, also in a virtual store where nothing links to it."""
-    from keelmirror.toolchains.npm.installers.trees import installed
+class _Judged(msgspec.Struct):
+    """A tree as one install has laid and judged it, before its scripts."""
 
-    modules = (project := NpmProject(folder)).root / _MODULES
-    slots = [slot for it in (".pnpm", ".bun", ".store") for slot in modules.glob(f"{it}/*")]
-    way_out = f"delete {modules}, and install again"
-    stored = installed(slots, names=(_MODULES, ""))  # Yarn's packages lie right in their slots
-    found = [it._replace(way_out=way_out) for it in stored]
-    found += (*installed(project.members), *between(project.root, project.members))
-    return [it for it in found if it.pins]
+    began: int  # which tells that install from any other
+    at: int  # as the tree's file system dates changes
+    places: list[tuple[int, str, str, str]]  # each one's inode and path, its name and version
+
+
+def note_judged(
+    request: InstallRequest, base: Path, places: Iterable[tuple[str, str, str]]
+) -> None:
+    """Once the tree has changed."""
+    with suppress(FileNotFoundError):
+        laid = [(os.lstat(f"{base}/{it[0]}").st_ino, *it) for it in places]
+        judged = _Judged(request.began, (base / _MODULES).stat().st_ctime_ns, laid)
+        save_record(_path(request, base), judged, RECEIPTS_KEPT)
+
+
+def _path(request: InstallRequest, base: Path) -> Path:
+    return lasting_path(request, base / "package.json")
+
+
+def in_workspace(request: InstallRequest) -> list[Holding]:
+    """All that an installer has left, also in a virtual store where nothing links to it.
+
+    A package that this install has laid, and that no script has touched, need not be read.
+    """
+    from keelmirror.toolchains.npm.installers.trees import in_folders
+
+    modules = (project := NpmProject(request.folder)).root / _MODULES
+    slots = [slot for it in (".pnpm", ".bun", ".store") for slot in _paths_in(f"{modules}/{it}")]
+    stored = [f"{slot}{end}" for slot in slots for end in (f"/{_MODULES}", "")]  # the last for Yarn
+    known, pins = set[str](), dict[Pin, None]()
+    judged = load_record(_path(request, project.root), _Judged) or _Judged(0, 0, [])
+    for inode, place, name, version in judged.places if judged.began == request.began else ():
+        package = f"{project.root}/{place}"
+        around = package.rpartition(f"/{_MODULES}/")[0]
+        own = {f"{package}/package.json"}
+        if around.rpartition("/")[0] == f"{modules}/.pnpm":  # a slot, which has no other package
+            own |= {around, f"{around}/{_MODULES}", package.rpartition("/")[0]}
+        if _is_older(package, judged.at, inode) and all(_is_older(it, judged.at) for it in own):
+            known |= {package, *own}
+            pins[Pin(Target("npm", name, version))] = None
+        else:
+            stored.append(f"{around}/{_MODULES}")
+        stored += [f"{package}/{_MODULES}"] * os.access(f"{package}/{_MODULES}", os.F_OK)
+    root, *others = in_folders((it / _MODULES for it in project.members), 0, stored, known)
+    found = [root._replace(pins=tuple(pins | dict.fromkeys(root.pins))), *others]
+    return [it for it in (*found, *between(project.root, project.members)) if it.pins]
+
+
+def _paths_in(folder: str) -> list[str]:
+    return [f"{folder}/{it}" for it in os.listdir(folder)] if os.path.isdir(folder) else []
+
+
+def _is_older(path: str, time: int, inode: int = 0) -> bool:
+    """A folder that is moved keeps the times of those inside it, so the inode counts too."""
+    try:
+        found = os.lstat(path)
+    except OSError:
+        return False
+    return found.st_ctime_ns < time and inode in (0, found.st_ino)

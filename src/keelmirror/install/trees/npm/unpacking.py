@@ -1,7 +1,7 @@
 """The files that `keel install` takes from a tarball: those on which all installers agree.
 
 The scan for bundles decides what those are. A plain tarball, as nearly all are, takes a short cut
-to the same answer in install/store/tarballs.py.
+to the same answer in install/store/packed.py.
 """
 
 import posixpath

@@ -2,17 +2,21 @@
 
 import marshal
 import os
-import subprocess
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from threading import local
+from typing import TYPE_CHECKING
 
 from keelmirror.errors import KeelError
 from keelmirror.install.trees.layout import StoredPackage
 from keelmirror.install.trees.pypi.interpreters import IN_TARGET_PYTHON, Interpreter
 
+if TYPE_CHECKING:
+    from subprocess import Popen
+
 BATCH = 16  # files
+_ALL = "bytecode"  # one file for a package is several times quicker to write and to check
 
 
 def dated(bytecode: bytes, mtime_ns: int) -> bytes:
@@ -27,11 +31,11 @@ class Compiler:
         self._interpreter, self._installer, self._env = interpreter, installer, env
         self._by_hash = by_hash = bool(env.get("SOURCE_DATE_EPOCH"))
         self._name = (
-            f"pyc-2-{installer}-{interpreter.version}-{interpreter.facts['magic']}-{by_hash:d}"
+            f"pyc-3-{installer}-{interpreter.version}-{interpreter.facts['magic']}-{by_hash:d}"
         )
         cores = len(os.sched_getaffinity(0))
         self._compiling, self._storing = ThreadPoolExecutor(cores), ThreadPoolExecutor(2 * cores)
-        self._processes: list[subprocess.Popen[bytes]] = []
+        self._processes: list[Popen[bytes]] = []
         self._own = local()
 
     def close(self) -> None:
@@ -41,21 +45,21 @@ class Compiler:
             with suppress(BrokenPipeError), process:
                 process.kill()
 
-    def cache_path(self, source: str) -> str:
-        folder, slash, name = source.rpartition("/")
-        return f"{folder}{slash}__pycache__/{name[:-3]}.{self._interpreter.cache_tag}.pyc"
+    def kept(self, package: StoredPackage) -> dict[str, bytes] | None:
+        """What `made` has given for it, by the paths from site-packages."""
+        found = package.attachment(self._name)
+        return dict(marshal.loads(found.read_checked([_ALL])[_ALL])) if found else None
 
-    def stored(self, package: StoredPackage, sources: dict[str, str]) -> Future[StoredPackage]:
+    def made(self, package: StoredPackage, sources: dict[str, str]) -> Future[dict[str, bytes]]:
         """The bytecode of a package's files, which `sources` has by their paths once installed."""
 
-        def find_or_make() -> StoredPackage:
-            if found := package.attachment(self._name):
-                return found
+        def make() -> dict[str, bytes]:
             contents = package.read_checked({*sources.values()})
             compiled = self.compile({to: contents[path] for to, path in sources.items()})
-            return package.attach(self._name, compiled)
+            package.attach(self._name, {_ALL: marshal.dumps(compiled, 2)})
+            return compiled
 
-        return self._storing.submit(find_or_make)
+        return self._storing.submit(make)
 
     def compile(self, sources: dict[str, bytes]) -> dict[str, bytes]:
         """Files that are no valid Python are left out. The others are yet to be `dated`."""
@@ -65,10 +69,12 @@ class Compiler:
             for at in range(0, len(jobs), BATCH)
         ]
         compiled = zip(sources, (it for each in batches for it in each.result()), strict=True)
-        return {self.cache_path(name): content for name, content in compiled if content}
+        return {self._interpreter.cache_path(name): it for name, it in compiled if it}
 
     def _run(self, batch: Sequence[tuple[bytes, str, bool]]) -> list[bytes]:
         if not (process := getattr(self._own, "process", None)):
+            import subprocess
+
             argv = [self._interpreter.executable, *IN_TARGET_PYTHON, "compile", self._installer]
             process = subprocess.Popen(
                 argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=self._env

@@ -46,8 +46,21 @@ class Distribution(NamedTuple):
 
     def is_release(self, version: str) -> bool:
         """Whether it is this version, from a registry."""
-        is_direct = os.path.exists(f"{self.folder}/direct_url.json")
-        return not is_direct and PyPI().release_id(self.version) == PyPI().release_id(version)
+        return not os.path.exists(f"{self.folder}/direct_url.json") and self.has_version(version)
+
+    def has_version(self, version: str) -> bool:
+        return PyPI().release_id(self.version) == PyPI().release_id(version)
+
+    def is_as_recorded(self) -> bool:
+        """Whether each file has the SHA-256 that its RECORD states. Only bytecode needs none."""
+        rows, found = RecordFile(self.read("RECORD")).rows, RecordFile("")
+        own = f"{os.path.basename(self.folder)}/RECORD"
+        for path in (it for it in rows if it != own and not it.endswith(".pyc")):
+            try:
+                found.add_content(path, Path(self.folder).parent.joinpath(path).read_bytes())
+            except OSError:
+                return False
+        return own in rows and found.rows.items() <= rows.items()
 
     def files(self, site: str, record: str | None = None) -> set[str]:
         """Those of its RECORD, from the environment's root."""
@@ -145,7 +158,8 @@ class VirtualEnvironment:
         folders = (self._request.folder / it for it in places)
         parent = next((it for it in folders if os.access(it, os.W_OK)), self._request.home)
         with tempfile.TemporaryDirectory(dir=parent) as scratch:
-            output_of(self._request, *self._maker, root := f"{scratch}/{_PLACE}")
+            request = self._request._replace(env={**self._request.env, "TMPDIR": scratch})
+            output_of(request, *self._maker, root := f"{scratch}/{_PLACE}")
             if not os.path.isdir(f"{root}/{self.site}"):
                 raise NeedsInstaller(f"{self._maker[0]} makes no environment with {self.site}")
             for path in Path(root).rglob("*"):
@@ -157,7 +171,10 @@ class VirtualEnvironment:
                 skeleton.append((str(path.relative_to(root)), mode, content))
         return skeleton
 
-    def stage(self, skeleton: Skeleton, tree: StagedTree) -> None:
+    def stage(self, skeleton: Skeleton, tree: StagedTree) -> list[str]:
+        """Gives the files to sync. No later install writes them again, so a power cut must not
+        leave them empty.
+        """
         for path, mode, content in skeleton:
             if stat.S_ISLNK(mode):
                 tree.symlink(path, os.fsdecode(content))
@@ -167,7 +184,4 @@ class VirtualEnvironment:
                 content = content.replace(PROMPT.encode(), self._prompt.encode())
                 content = content.replace(_PLACE.encode(), os.fsencode(self.root))
                 tree.write(path, content, bool(mode & 0o111))
-        # No later install writes these again, so a power cut must not leave them empty.
-        for path in (path for path, mode, _ in skeleton if stat.S_ISREG(mode)):
-            with open(tree.path(path), "rb") as file:
-                os.fsync(file.fileno())
+        return [tree.path(path) for path, mode, _ in skeleton if stat.S_ISREG(mode)]

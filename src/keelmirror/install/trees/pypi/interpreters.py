@@ -40,7 +40,10 @@ class Interpreter:
         self.minor = int(self.version.split(".")[1])
         self.release = re.split("[a-z]", self.version)[0]  # as requires-python sees a pre-release
         self.name = f"python3.{self.minor}{facts['abi']}"
-        self.cache_tag = f"cpython-3{self.minor}"
+
+    def cache_path(self, source: str) -> str:
+        folder, slash, name = source.rpartition("/")
+        return f"{folder}{slash}__pycache__/{name[:-3]}.cpython-3{self.minor}.pyc"
 
     @property
     def is_virtual(self) -> bool:

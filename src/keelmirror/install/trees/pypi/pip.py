@@ -2,7 +2,8 @@
 
 import os
 import sys
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -13,6 +14,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.install.trees.layout import InstallRequest, Layout, LockedArchive
 from keelmirror.install.trees.pypi import interpreters
+from keelmirror.install.trees.pypi.dependencies import Dependency, parse_dependency
 from keelmirror.install.trees.pypi.environments import (
     PROMPT,
     VirtualEnvironment,
@@ -21,18 +23,20 @@ from keelmirror.install.trees.pypi.environments import (
     is_vacant,
 )
 from keelmirror.install.trees.pypi.interpreters import Interpreter, NeedsInstaller
-from keelmirror.install.trees.pypi.markers import allows, holds
+from keelmirror.install.trees.pypi.markers import allows, holds, normal_name
 from keelmirror.install.trees.pypi.pip_inputs import (
     PinnedRelease,
     PipInputs,
     installs_dev,
-    parse_dependency,
     unavoidable_build,
 )
 from keelmirror.install.trees.pypi.removal import finish_removal
+from keelmirror.install.trees.pypi.sources import Source
 from keelmirror.install.trees.pypi.tree import Fallback, PythonLayout
-from keelmirror.install.trees.pypi.wheels import Style, headers
+from keelmirror.install.trees.pypi.wheels import Style, Wheel, headers
 from keelmirror.toolchains.pypi.scan.import_path import read_settings
+from keelmirror.toolchains.pypi.scan.uv_files import table
+from keelmirror.verify.digests import is_locked
 
 if TYPE_CHECKING:
     from keelmirror.ecosystems.listing import Offer
@@ -141,7 +145,75 @@ class PipLayout(PythonLayout):
         self.places, self._doubts = inputs.places, list[NeedsInstaller]()
         self._lacking: set[str] = set()  # pins of which the catalog has no file that will do
         self._versions = {name: pin.version for name, pin in inputs.pins.items()}
+        self._pins = dict(inputs.pins)  # and the folders' projects, once they are built
+        self.rules = None if request.ignore_scripts else inputs.build_rules()
         self.archives = [self._archive(name, pin) for name, pin in inputs.pins.items()]
+        for source in inputs.folders if self.rules else ():
+            if inputs.others.count(source.listed_as) == 1 and self._may_be_closed(source):
+                self.build(source, lambda _: False)  # as pip builds a folder every time
+
+    def _may_be_closed(self, source: Source) -> bool:
+        """Otherwise pip would build it a second time. Another folder may be what it needs."""
+        assert isinstance(source.place, Path)
+        project = table(source.place / "pyproject.toml", "project")
+        if not project or "dependencies" in project.get("dynamic", ()):
+            return bool(self._pins)
+        extras = project.get("optional-dependencies", {})
+        asked = (extras[it] for it in extras if normal_name(it) in source.extras)
+        needed = (
+            parse_dependency(it)
+            for each in (project.get("dependencies", ()), *asked)
+            for it in each
+        )
+        names = {it.name for it in needed if it and not it.marker} - {normal_name(project["name"])}
+        return len(names - self._pins.keys()) < len(self._inputs.folders)
+
+    def settled(self, archive: LockedArchive, digest: bytes = b"") -> LockedArchive:
+        found, name = super().settled(archive, digest), archive.target.project
+        own = {"sha256": digest or dict(archive.hashes).get("sha256", b"")}
+        if self.rules and name in self._sdists and is_locked(archive.hashes, own):
+            old = self.environment.installed.get(name) if found.laid_from else None
+            if not old or self._is_closed(old.read("METADATA"), self._pins[name].extras, {}):
+                sdist = archive._replace(hashes=(*own.items(),))
+                self.build(Source(name, self._sdists[name], sdist, {}), lambda _: True)
+        return found
+
+    def adopted(self, built: Sequence[tuple[Source, Wheel]]) -> Sequence[tuple[Source, Wheel]]:
+        """pip has to find what one needs beyond the pins, and to choose between namesakes."""
+        folders = [wheel for source, wheel in built if source.listed_as]
+        versions = {it.name: it.version for it in folders}
+        if len(versions) < len(folders) or not versions.keys().isdisjoint(self._pins):
+            return []
+        pins = self._pins | {
+            wheel.name: PinnedRelease(wheel.version, frozenset(source.extras))
+            for source, wheel in built
+            if source.listed_as
+        }
+        if not all(self._is_closed(it.metadata, pins[it.name].extras, versions) for _, it in built):
+            return []
+        self._pins = pins
+        self._versions |= versions
+        return built
+
+    def _is_closed(self, metadata: str, extras: Collection[str], more: Mapping[str, str]) -> bool:
+        versions = {**self._versions, **more}
+        with suppress(ValueError):
+            needs = (it for extra in ("", *extras) for it in self._needs("", metadata, extra))
+            return all(
+                it.name in versions and allows(it.specifiers, versions[it.name]) for it in needs
+            )
+        return False
+
+    def _needs(self, name: str, metadata: str, extra: str) -> Iterator[Dependency]:
+        interpreter, fields = self.environment.interpreter, headers(metadata)
+        if not allows(",".join(fields.get("requires-python", ())), interpreter.release):
+            raise NeedsInstaller(f"{name} is for another Python")
+        values = {**interpreter.markers, "extra": (extra,)}
+        for text in fields.get("requires-dist", []) * self._inputs.checks_dependencies:
+            if holds(text.partition(";")[2], values):
+                if not (needed := parse_dependency(text)):
+                    raise NeedsInstaller(f"{name} needs {text[:80]}, which is no version")
+                yield needed
 
     def local_archives(self) -> list[Holding]:
         """Without scripts, also all unnamed packages: only pip knows which a build of its needs."""
@@ -189,7 +261,7 @@ class PipLayout(PythonLayout):
             names = [
                 it for it in by_name if best_wheel([it]) or (builds and not it.endswith(".whl"))
             ]
-            names = [it for it in names if _yank(by_name[it]) is None] or names
+            names = [it for it in names if by_name[it].yanked is None] or names
             if len(versions := {by_name[it].entry.version for it in names}) > 1:
                 order = PyPI().version_order
                 newest = max(filter(None, map(order, versions)), default=None)
@@ -205,7 +277,7 @@ class PipLayout(PythonLayout):
             return None
         entry = by_name[filename].entry
         self._versions[name] = entry.version
-        if filename != installed and (reason := _yank(by_name[filename])) is not None:
+        if filename != installed and (reason := by_name[filename].yanked) is not None:
             self.warnings.append(
                 f"{name}=={entry.version} is yanked: {reason or 'no reason given'}"
             )
@@ -226,8 +298,7 @@ class PipLayout(PythonLayout):
         return [name for name in (*order, *sorted(needs, reverse=True)) if name in self.wheels]
 
     def _dependencies(self) -> dict[str, set[str]]:
-        interpreter, installed = self.environment.interpreter, self.environment.installed
-        pins = self._inputs.pins
+        installed, pins = self.environment.installed, self._pins
         needs: dict[str, set[str]] = {}
         queue = [(name, extra) for name, pin in pins.items() for extra in ("", *pin.extras)]
         seen = set(queue)
@@ -236,15 +307,8 @@ class PipLayout(PythonLayout):
             if name in self.left_to_installer:
                 continue
             wheel = self.wheels.get(name)
-            metadata = headers(wheel.metadata if wheel else installed[name].read("METADATA"))
-            if not allows(",".join(metadata.get("requires-python", ())), interpreter.release):
-                raise NeedsInstaller(f"{name} is for another Python")
-            values = {**interpreter.markers, "extra": (extra,)}
-            for text in metadata.get("requires-dist", ()) * self._inputs.checks_dependencies:
-                if not holds(text.partition(";")[2], values):
-                    continue
-                if not (needed := parse_dependency(text)):
-                    raise NeedsInstaller(f"{name} needs {text[:80]}, which is no version")
+            metadata = wheel.metadata if wheel else installed[name].read("METADATA")
+            for needed in self._needs(name, metadata, extra):
                 found = self._versions.get(needed.name)
                 if not found and self.left_to_installer and not self.request.ignore_scripts:
                     continue  # pip runs anyway, and a source tree may be that very package
@@ -257,11 +321,3 @@ class PipLayout(PythonLayout):
                 queue += more
             needs[name].discard(name)
         return needs
-
-
-def _yank(offer: "Offer") -> str | None:
-    """The reason, if it is yanked. An upstream may yank single files."""
-    if not offer.record:
-        return offer.notice
-    yanked = offer.record.fields.get("yanked")
-    return (yanked if isinstance(yanked, str) else "") if yanked else None

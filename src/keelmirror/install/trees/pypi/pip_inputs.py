@@ -12,14 +12,15 @@ from typing import NamedTuple
 from keelmirror.config import user_folder, user_home
 from keelmirror.ecosystems.pins import READ_ERRORS, cause_of
 from keelmirror.install.trees.layout import InstallRequest
+from keelmirror.install.trees.pypi.dependencies import Dependency, parse_dependency
 from keelmirror.install.trees.pypi.environments import VirtualEnvironment
 from keelmirror.install.trees.pypi.interpreters import Interpreter, NeedsInstaller
 from keelmirror.install.trees.pypi.markers import allows, holds, normal_name
-from keelmirror.install.trees.pypi.tree import PUBLIC_INDEXES, checkable
+from keelmirror.install.trees.pypi.sources import BuildRules, Source, is_catalogs, pip_direct_url
+from keelmirror.install.trees.pypi.tree import checkable
 from keelmirror.toolchains.installers.installer import KEPT
 from keelmirror.toolchains.pypi.scan.lockfiles import LockedFile, read_lock
 from keelmirror.toolchains.pypi.scan.requirements import (
-    ARCHIVES,
     CONSTRAINTS,
     EDITABLES,
     INCLUDES,
@@ -30,12 +31,7 @@ from keelmirror.toolchains.pypi.scan.requirements import (
     read_requirements,
 )
 
-_DEPENDENCY = re.compile(
-    r"([A-Za-z0-9][\w.-]*+)\s*+(?:\[([\w\s,.-]*+)\])?\s*+\(?((?:[<>=!~][^;)]*+)?)\)?\s*+(?:;(.*))?",
-    re.ASCII | re.DOTALL,
-)
 _PINNED = re.compile(r"==\s*+([0-9][\w.!+-]*+)\s*+")
-_AGENT = re.compile(r"http://127\.0\.0\.1:[0-9]+/pypi/simple")
 # Those that matter only to resolving, building, downloading or output.
 _HARMLESS = re.compile(
     r"(client-)?cert|(default-)?timeout|(resume-)?retries|proxy|trusted-host|keyring-provider|pre"
@@ -45,26 +41,15 @@ _HARMLESS = re.compile(
     r"|break-system-packages|prefer-binary|config-file|no-build-isolation|build-constraint|format"
     r"|upgrade-strategy"  # without --upgrade
 )
+_FOR_BUILDS = re.compile(r"pre|no-build-isolation|build-constraint")  # which they leave to pip
+_FOLDER = re.compile(
+    r"(?:(?P<name>[\w.-]++)\s*+@\s*+(?=file:///))?(?P<place>(?:[./]|file:///)[^\s;#?\[$]*+)"
+    r"(?(name)|(?:\[(?P<extras>[\w\s,.-]*+)\])?)"
+)
 _PYLOCK_FIELDS = {"lock-version", "environments", "requires-python", "extras", "dependency-groups"}
 _PYLOCK_FIELDS |= {"default-groups", "created-by", "packages", "tool"}
 _PACKAGE_FIELDS = {"name", "version", "marker", "requires-python", "dependencies", "index", "tool"}
 _PACKAGE_FIELDS |= {"vcs", "directory", "archive", "sdist", "wheels", "attestation-identities"}
-
-
-class Dependency(NamedTuple):
-    name: str
-    extras: frozenset[str]
-    specifiers: str
-    marker: str
-
-
-def parse_dependency(text: str) -> Dependency | None:
-    """None for a path or an address."""
-    named = _DEPENDENCY.fullmatch(text.strip())
-    if not named or named[1].lower().endswith(ARCHIVES):
-        return None
-    extras = frozenset(map(normal_name, (named[2] or "").replace(",", " ").split()))
-    return Dependency(normal_name(named[1]), extras, named[3], named[4] or "")
 
 
 class PinnedRelease(NamedTuple):
@@ -81,6 +66,8 @@ class PipInputs:
         self.pins: dict[str, PinnedRelease] = {}
         self.others: list[str] = []  # source trees, commits and archives with an address
         self.places: list[Path] = []  # of those that are on this machine
+        self.folders: list[Source] = []  # those of the others that keel could build
+        self._settles_builds = self._keeps_wheels = True
         self.in_folders: set[str] = set()  # pins of which a folder of links may have a file
         self.constraints: list[Dependency] = []
         self.compiles = self.checks_dependencies = True
@@ -111,9 +98,27 @@ class PipInputs:
             if name in self.pins and not allows(specifiers, self.pins[name].version):
                 raise NeedsInstaller(f"{name} is pinned to a version that is not {specifiers}")
 
+    def build_rules(self) -> BuildRules | None:
+        """None if an option leaves every build to pip."""
+        is_plain = self._settles_builds and not self.constraints
+        return BuildRules(self._indexes, self._keeps_wheels) if is_plain else None
+
+    def _add_other(self, listed: str, text: str, *, is_editable: bool) -> None:
+        self.others.append(listed)
+        if plain := _FOLDER.fullmatch(text.strip()):
+            place = local_path(plain["place"], self._request.folder)
+            if place and place.is_dir() and not (is_editable and plain["name"]):
+                folder = Path(os.path.abspath(place))
+                notes = {"direct_url.json": pip_direct_url(folder, is_editable)}
+                extras = [*map(normal_name, (plain["extras"] or "").replace(",", " ").split())]
+                name = normal_name(plain["name"] or "")
+                self.folders.append(
+                    Source(name, "", folder, notes, is_editable, (), listed, extras)
+                )
+
     def _offered(self, index: str, names: set[str]) -> set[str]:
         """Those of which an index may have files that the catalog does not."""
-        if index.rstrip("/") in PUBLIC_INDEXES or _AGENT.fullmatch(index.rstrip("/")):
+        if is_catalogs(index):
             return set()
         folder = local_path(index, self._request.folder)
         if not folder or not os.path.isdir(folder):
@@ -128,7 +133,7 @@ class PipInputs:
         if option in INCLUDES + CONSTRAINTS and (path := local_path(value, folder)):
             self._read_requirements(path, constrains=option in CONSTRAINTS)
         elif option in EDITABLES:
-            self.others.append(value)
+            self._add_other(value, value, is_editable=True)
         elif option in INDEXES:
             beside = folder / value
             self._indexes.append(str(beside) if os.path.exists(beside) else value)
@@ -138,7 +143,11 @@ class PipInputs:
             self.compiles = is_on  # pip gives both names the same meaning in its settings
         elif option == "--no-deps":
             self.checks_dependencies = not is_on
-        elif option != "--only-binary" and not _HARMLESS.fullmatch(option[2:]):
+        elif option == "--only-binary" or _FOR_BUILDS.fullmatch(option[2:]):
+            self._settles_builds = False
+        elif option == "--no-cache-dir":
+            self._keeps_wheels = False
+        elif not _HARMLESS.fullmatch(option[2:]):
             raise NeedsInstaller(f"pip's option {option[:80]} is set")
 
     def _read_requirements(self, path: Path, *, constrains: bool) -> None:
@@ -161,7 +170,8 @@ class PipInputs:
                     self.places.append(place)
                     if place.suffix == ".whl":
                         name = normal_name(place.name.partition("-")[0])
-                self.others.append(name or re.split("[ @]", line.written)[0])
+                listed = name or re.split("[ @]", line.written)[0]
+                self._add_other(listed, line.value, is_editable=False)
             elif holds(needed.marker, self._values):
                 hashes = checkable(it.partition(":")[::2] for it in line.hashes)
                 if len(hashes) < len(line.hashes) or (constrains and hashes):

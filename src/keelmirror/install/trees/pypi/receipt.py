@@ -3,7 +3,7 @@
 import os
 import time
 import zlib
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from hashlib import sha256
 
@@ -18,7 +18,7 @@ from keelmirror.install.trees.receipts import (
     save_receipt,
     stamp_of,
 )
-from keelmirror.install.trees.stamps import path_list, stamps_of, states_of
+from keelmirror.install.trees.stamps import STATE_BYTES, state_of, states_of, threads
 from keelmirror.toolchains.pypi.scan.record_file import RecordFile
 from keelmirror.toolchains.records import load_record, save_record
 
@@ -50,7 +50,7 @@ class Receipt:
         self._lasting = load_record(self._path, _Lasting) or _Lasting()
         known, installed = load_receipt(request, environment.root, _Packages), environment.installed
         built = {} if request.afresh and not request.ignore_scripts else self._lasting.built
-        stamps = stamps_of(self._stamp, [*installed.values()] if known or built else [])
+        stamps = _stamps([*installed.values()] if known or built else [])
         for name, (origin, stamp) in built.items():
             if name in installed and stamp == self._lasting_stamp(installed[name]):
                 self._packages[name] = origin, stamps[installed[name]]
@@ -80,10 +80,12 @@ class Receipt:
 
     def save(self, added: Mapping[str, Origin], overwritten: Collection[str] = ()) -> None:
         """Packages in place that share a file with one that was added are `overwritten`."""
-        origins = {name: self._packages[name][0] for name in overwritten} | dict(added)
+        origins = {
+            name: self._packages[name][0] for name in {*overwritten} & {*self._packages}
+        } | dict(added)
         if origins:
             found = {it.name: it for it in self._environment.distributions()}
-            stamps = stamps_of(self._stamp, [found[it] for it in origins.keys() & found.keys()])
+            stamps = _stamps([found[it] for it in origins.keys() & found.keys()])
             self._packages |= {it.name: (origins[it.name], stamps[it]) for it in stamps}
             save_receipt(self._request, self._environment.root, self._packages)
         self._saved_ns = time.time_ns()
@@ -106,6 +108,10 @@ class Receipt:
 
     def save_built(self, added: Mapping[str, Origin]) -> None:
         self.save(added, self._overwritten_by(added))
+        self.keep_built(added)
+
+    def keep_built(self, added: Collection[str]) -> None:
+        """Those of the saved ones that only a build could put back."""
         if built := [it for it in self._environment.distributions() if it.name in added]:
             for package in built:
                 for path in package.files(self._environment.site):
@@ -115,16 +121,37 @@ class Receipt:
                 self._lasting.built[package.name] = origin, self._lasting_stamp(package)
             save_record(self._path, self._lasting, RECEIPTS_KEPT, sync=True)
 
-    def _stamp(self, package: Distribution) -> bytes:
-        """Its RECORD is among the files, so the list of them cannot change unnoticed either."""
-        site, rows = os.path.dirname(package.folder), RecordFile(package.read("RECORD")).rows
-        paths = [os.path.normpath(os.path.join(site, it)) if ".." in it else it for it in rows]
-        states = states_of(os.fsencode(site), path_list([f"{package.folder}/RECORD", *paths]))
-        return sha256(states).digest()[:16]
-
     def _lasting_stamp(self, package: Distribution) -> bytes:
         """The same, in the form that is stored for good."""
         root, files = str(self._environment.root), package.files(self._environment.site)
         return stamp_of(
             [f"{package.folder}/RECORD", *(os.path.join(root, it) for it in sorted(files))]
         )
+
+
+def _stamps(packages: Sequence[Distribution]) -> dict[Distribution, bytes]:
+    """A RECORD is among its package's files, so the list of them cannot change unnoticed either."""
+    stamps = {}
+    for site in {os.path.dirname(it.folder) for it in packages}:
+        records = {it: _rows(it, site) for it in packages if os.path.dirname(it.folder) == site}
+        joined = b"".join([rows for rows, _ in records.values()])
+        states, end = memoryview(states_of(os.fsencode(site), joined, threads())), 0
+        for package, (rows, others) in records.items():
+            start, end = end, end + STATE_BYTES * rows.count(b"\n")
+            (stamp := sha256(states[start:end])).update(b"".join(map(state_of, others)))
+            stamps[package] = stamp.digest()[:16]
+    return stamps
+
+
+def _rows(package: Distribution, site: str) -> tuple[bytes, list[str]]:
+    """The rows of its RECORD that can go unread, as nearly all can, and the paths of the others."""
+    rows = b""
+    with suppress(FileNotFoundError), open(f"{package.folder}/RECORD", "rb", buffering=0) as file:
+        rows = file.read()
+    if b'"' in rows or not rows.endswith(b"\n"):
+        rows, paths = b"", [*RecordFile(rows.decode(errors="surrogateescape")).rows]
+    else:  # these lead out of site-packages, perhaps from a folder that is a link
+        outside = (b"\n" + rows).split(b"\n../")[1:]
+        paths = [os.fsdecode(b"../" + it[: it.find(b",")]) for it in outside]
+    others = (os.path.normpath(os.path.join(site, it)) for it in paths)
+    return rows, [f"{package.folder}/RECORD", *others]

@@ -84,7 +84,7 @@ def _changing_records(root: Path) -> list[Path]:
 def finish_removal(root: Path) -> None:
     """Remove what a change that was cut short has left, unless a package has it by now."""
     path = root / UNFINISHED
-    with suppress(FileNotFoundError, NotADirectoryError), path.open("rb") as file:
+    with suppress(FileNotFoundError, NotADirectoryError), path.open("r+b") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         if not os.fstat(file.fileno()).st_nlink:  # that change was under way, and has ended
             return

@@ -7,12 +7,14 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import cached_property, partial
+from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.install.trees.layout import (
+    BuildTools,
     CannotStay,
     InstallerCommand,
     InstallRequest,
@@ -23,17 +25,18 @@ from keelmirror.install.trees.layout import (
     TreeChanges,
     Unsupported,
 )
+from keelmirror.install.trees.pypi.bytecode import Compiler, dated
 from keelmirror.install.trees.pypi.environments import Distribution, VirtualEnvironment, held_in
 from keelmirror.install.trees.pypi.interpreters import NeedsInstaller
 from keelmirror.install.trees.pypi.receipt import Origin, Receipt
 from keelmirror.install.trees.pypi.removal import changing, paths_to_remove
+from keelmirror.install.trees.pypi.sources import BuildRules, Source
 from keelmirror.install.trees.pypi.wheels import Style, Wheel
+from keelmirror.toolchains.pypi.scan.holdings import elsewhere
 from keelmirror.verify.digests import is_locked
 
 if TYPE_CHECKING:
-    from keelmirror.install.trees.pypi.bytecode import Compiler
-
-PUBLIC_INDEXES = ("https://pypi.org/simple", "https://pypi.python.org/simple")
+    from keelmirror.install.trees.pypi.building import Built
 
 
 class Fallback(NamedTuple):
@@ -114,14 +117,17 @@ class PythonLayout(Layout):
         self._laid: dict[str, Origin] = {}
         self._staying: list[Holding] = []
         self._built: dict[str, Origin] = {}  # once the installer has run
-        self._bytecode: dict[str, Future[StoredPackage]] = {}
+        self.rules: BuildRules | None = None  # None if only the installer may build
+        self.to_build: list[Source] = []
+        self._made: list[tuple[Source, Built]] = []  # of those, once their builds have ended
+        self._built_here: set[str] = set()  # and once their wheels are staged
+        self._new_site: Path | None = None  # as it is staged, if it has such a wheel
+        self._compiling: dict[str, Future[dict[str, bytes]]] = {}
+        self._bytecode: dict[str, list[str]] = {}  # the paths of what is staged
         self._compiler: Compiler | None = None
         if compiles:
-            from keelmirror.install.trees.pypi import bytecode
-
-            self._compiler = bytecode.Compiler(
-                environment.interpreter, style.installer, request.env
-            )
+            self._compiler = Compiler(environment.interpreter, style.installer, request.env)
+        self._synced: Future[None] | None = None  # the skeleton's files
         self._background = ThreadPoolExecutor(1)
         self._skeleton = self._background.submit(
             environment.skeleton if environment.is_new else list
@@ -143,7 +149,51 @@ class PythonLayout(Layout):
         return [*map(archive, paths)]
 
     def staying(self) -> list[Holding]:
-        return self._staying
+        if not self._new_site:
+            return self._staying
+        return [*self._staying, *elsewhere(self._new_site, {*self._kept, *self.wheels})]
+
+    def build(self, source: Source, is_current: Callable[[Distribution], bool]) -> None:
+        """Take one over from the installer. What is in place stays if the installer would keep it,
+        and none of its files has changed.
+        """
+        old = self.environment.installed.get(name := source.name)
+        if old and isinstance(source.place, Path) and not self.request.afresh and is_current(old):
+            origin = self.receipt.origin(name)
+            is_compiled = not self._compiler or bool(origin and origin.compiled)
+            if is_compiled and (origin or old.is_as_recorded()):
+                self._kept.add(name)
+        if old and name in self._kept and is_current(old):
+            self.left_to_installer.discard(name)
+        else:
+            self._kept.discard(name)
+            self.to_build.append(source)
+            self.builds = True
+            self.runs_commands |= not source.own_backend
+
+    async def work_beside(self, beside: BuildTools) -> None:
+        from keelmirror.install.trees.pypi.building import Builder
+
+        assert self.rules
+        builder = Builder(self.request, self.environment.interpreter, self.rules, beside)
+        self._made = await builder.build_all(self.to_build)
+
+    def lay_built(self, tree: StagedTree) -> None:
+        built = []
+        for source, (target, package, _) in self._made:
+            with suppress(NeedsInstaller):
+                is_sdist = source.name in self._sdists
+                built.append((source, Wheel(target, package, self._style, source.notes, is_sdist)))
+        for source, wheel in self.adopted(built):
+            unnamed = Origin("", {}, self.is_requested(wheel.name), bool(self._compiler))
+            self._stage(wheel, self._built.pop(wheel.name, unnamed), tree)
+            self.left_to_installer.discard(source.listed_as or source.name)
+            self._built_here.add(wheel.name)
+            self._new_site = Path(tree.path(self._site))
+
+    def adopted(self, built: Sequence[tuple[Source, Wheel]]) -> Sequence[tuple[Source, Wheel]]:
+        """Those that complete the install as they are."""
+        return built
 
     def settled(self, archive: LockedArchive, digest: bytes = b"") -> LockedArchive:
         """Whether one file's package stays, is laid, or is built. `digest` is the catalog's."""
@@ -181,18 +231,45 @@ class PythonLayout(Layout):
 
     def lay(self, archive: LockedArchive, package: StoredPackage, tree: StagedTree) -> None:
         with self.fallback.on_doubt():
-            wheel = Wheel(archive.target, package, self._style)
-            self.wheels[wheel.name] = wheel
-            hashes = {**package.hashes, "sha256": package.digest}
-            self._laid[wheel.name] = self._origin(archive, hashes)
-            for placement in wheel.placements:
-                tree.link(package, placement)
-            for folder in wheel.empty_folders():
-                tree.mkdir(folder)
-            if not self._compiler:
-                self._write_own_files(wheel, (), tree)
-            elif sources := dict(self._sources(wheel, in_site=True)):
-                self._bytecode[wheel.name] = self._compiler.stored(package, sources)
+            if self._skeleton.done():
+                self._stage_skeleton(tree)
+            origin = self._origin(archive, {**package.hashes, "sha256": package.digest})
+            self._stage(Wheel(archive.target, package, self._style), origin, tree)
+
+    def _stage(self, wheel: Wheel, origin: Origin, tree: StagedTree) -> None:
+        self.wheels[wheel.name], self._laid[wheel.name] = wheel, origin
+        for placement in wheel.placements:
+            tree.link(wheel.package, placement)
+        for folder in wheel.empty_folders():
+            tree.mkdir(folder)
+        if not self._compiler:
+            self._write_own_files(wheel, (), tree)
+        elif (kept := self._compiler.kept(wheel.package)) is not None:
+            self._write_bytecode(wheel, kept, (), tree)
+        elif sources := dict(self._sources(wheel, in_site=True)):
+            self._compiling[wheel.name] = self._compiler.made(wheel.package, sources)
+
+    def _write_bytecode(
+        self, wheel: Wheel, files: Mapping[str, bytes], skip: Collection[str], tree: StagedTree
+    ) -> None:
+        site, mtime_ns = self._site, tree.mtime_ns
+        self._bytecode[wheel.name] = paths = [f"{site}/{it}" for it in files]
+        for path, content in zip(paths, files.values(), strict=True):
+            if path not in skip:
+                tree.write(path, dated(content, mtime_ns))
+
+    def _stage_skeleton(self, tree: StagedTree) -> Future[None]:
+        """Once, and as early as may be, since a sync waits for all that was written before it."""
+
+        def sync(paths: list[str]) -> None:
+            for path in paths:
+                with open(path, "rb") as file:
+                    os.fsync(file.fileno())
+
+        if not self._synced:
+            paths = self.environment.stage(self._skeleton.result(), tree)
+            self._synced = self._background.submit(sync, paths)
+        return self._synced
 
     def _sources(self, wheel: Wheel, *, in_site: bool) -> Iterator[tuple[str, str]]:
         """Python files: where they go, from site-packages if they are in it, and their paths."""
@@ -211,8 +288,10 @@ class PythonLayout(Layout):
         with self.fallback.on_doubt():
             wheels = [self.wheels[name] for name in self.install_order()]
             # The installer would have left a release in place, so a new one's files win over its.
-            wheels.sort(key=lambda it: not self._is_laid_again(it.name))
-            environment.stage(skeleton := self._skeleton.result(), tree)
+            wheels.sort(
+                key=lambda it: (it.name in self._built_here, not self._is_laid_again(it.name))
+            )
+            self._stage_skeleton(tree).result()
             old = [it for _, it in sorted(environment.installed.items()) if self._goes(it)]
             old_files = {path for it in old for path in self._files_to_remove(it)}
             while losers := self._losers(old, old_files, wheels):
@@ -220,12 +299,13 @@ class PythonLayout(Layout):
                 old_files.update(path for it in losers for path in self._files_to_remove(it))
             remove = paths_to_remove(self.root, self._site, old_files, self._style.installer)
             overridden = self._settle_shared_files(wheels, tree)
+            shared = self._unstage_bytecode(overridden, tree)
             for wheel in wheels:
                 for path, (content, executable) in wheel.written.items():
                     if path not in overridden[wheel.name]:
                         tree.write(path, content, executable)
                 if self._compiler:
-                    compiled = self._stage_bytecode(wheel, overridden[wheel.name], tree)
+                    compiled = self._stage_bytecode(wheel, overridden[wheel.name], shared, tree)
                     self._write_own_files(wheel, compiled, tree)
         infos = [*(it.info for it in wheels), *(os.path.basename(it.folder) for it in old)]
         is_merged = os.path.isdir(self.root)
@@ -243,10 +323,13 @@ class PythonLayout(Layout):
             remove=remove,
             markers=["pyvenv.cfg"] * (is_merged and environment.is_new) + markers,
             removed=[f"{it.name}=={it.version}" for it in old],
+            built=[f"{it}=={self.wheels[it].version}" for it in self._built_here],
             commands=commands,
             after_commands=partial(self.receipt.save_built, self._built) if commands else None,
             warnings=warnings,
-            committing=partial(self._committing, old_files, [it[0] for it in skeleton]),
+            committing=partial(
+                self._committing, old_files, [it[0] for it in self._skeleton.result()]
+            ),
         )
 
     @cached_property
@@ -323,6 +406,8 @@ class PythonLayout(Layout):
         with changing(self.root, self._site, old_files | new_files, skeleton):
             yield
         self.receipt.save(self._laid, overwritten)
+        if from_sdists := self._built_here & self._sdists.keys():
+            self.receipt.keep_built(from_sdists)
 
     def _settle_shared_files(
         self, wheels: Sequence[Wheel], tree: StagedTree
@@ -358,18 +443,26 @@ class PythonLayout(Layout):
             self.wheels[name].link_only(paths, tree)
         return lost
 
-    def _stage_bytecode(self, wheel: Wheel, lost: set[str], tree: StagedTree) -> list[str]:
-        """Gives its paths."""
-        from keelmirror.install.trees.pypi.bytecode import dated
+    def _unstage_bytecode(self, lost: Mapping[str, set[str]], tree: StagedTree) -> set[str]:
+        """Of the sources that several wheels have. Gives its paths."""
+        cache_path = self.environment.interpreter.cache_path
+        paths = {cache_path(it) for each in lost.values() for it in each if it.endswith(".py")}
+        for path in paths.intersection(chain(*self._bytecode.values())) if paths else ():
+            os.unlink(tree.path(path))
+        return paths
 
+    def _stage_bytecode(
+        self, wheel: Wheel, lost: set[str], shared: set[str], tree: StagedTree
+    ) -> list[str]:
+        """Gives its paths. That of the `shared` sources is staged anew, for the wheel that wins."""
         assert self._compiler
-        site, paths = self._site, []
-        if wheel.name in self._bytecode:
-            stored = self._bytecode[wheel.name].result()
-            skip = {self._compiler.cache_path(it).removeprefix(f"{site}/") for it in lost}
-            paths = [f"{site}/{it}" for it in stored.paths]
-            for path, content in stored.read_checked({*stored.paths} - skip).items():
-                tree.write(f"{site}/{path}", dated(content, tree.mtime_ns))
+        skip = {*map(self.environment.interpreter.cache_path, lost)}
+        if wheel.name in self._compiling:
+            self._write_bytecode(wheel, self._compiling.pop(wheel.name).result(), skip, tree)
+            tree.path(self._site)  # which writes it, while the next wheels are compiled
+        elif not (shared - skip).isdisjoint(self._bytecode.get(wheel.name, ())):
+            self._write_bytecode(wheel, self._compiler.kept(wheel.package) or {}, skip, tree)
+        paths = [*self._bytecode.get(wheel.name, ())]
         if wheel.moved and self._style.installer == "pip":
             # Scripts hold the environment's path, so their bytecode cannot be kept.
             outside = {to: it for to, it in self._sources(wheel, in_site=False) if to not in lost}

@@ -1,15 +1,15 @@
 """The files that `keel install` takes from a wheel.
 
 pip reads a wheel by the directory at its end, and uv by the header before each file. Where those
-disagree, the wheel is refused.
+disagree, the wheel is refused. A plain wheel, as nearly all are, takes a short cut to the same
+answer in install/store/packed.py.
 """
 
 import os
 import struct
 import zlib
 from array import array
-from collections.abc import Callable, Iterator, Sequence
-from functools import partial
+from collections.abc import Iterator, Sequence
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
@@ -62,8 +62,7 @@ def unpack_wheel(content: memoryview, scratch: str) -> ArchiveFiles:
     try:
         start, end, count = _directory(content)
         check_limits(len(content), count, 0)
-        columns = plain_zip(content, start, end, count, partial(unmap_pages, content))
-        paths, sizes, executable, listed, spans = columns or _columns(content, start, end, count)
+        paths, sizes, executable, listed, spans = _columns(content, start, end, count)
     except (struct.error, UnicodeDecodeError, OverflowError) as error:
         raise _damaged(error) from None
     check_limits(len(content), count, sum(sizes))
@@ -86,14 +85,6 @@ def unpack_wheel(content: memoryview, scratch: str) -> ArchiveFiles:
         return [view[start:end] for start, end in pairwise(offsets)]
 
     return ArchiveFiles(paths, sizes, executable, read, sorted(folders), stream)
-
-
-@twinned
-def plain_zip(
-    content: memoryview, start: int, end: int, count: int, release: Callable[[], None]
-) -> Columns | None:
-    """What `_columns` gives, if nothing about the wheel is unusual. Only the twin can tell."""
-    return None
 
 
 def _columns(content: memoryview, start: int, end: int, count: int) -> Columns:

@@ -2,6 +2,7 @@
 
 import os
 import re
+from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -11,20 +12,29 @@ from keelmirror.ecosystems.pins import read_bytes
 from keelmirror.ecosystems.pypi.filenames import filename_in
 from keelmirror.ecosystems.targets import Target
 from keelmirror.install.trees.layout import InstallRequest, Layout, LockedArchive
+from keelmirror.install.trees.pypi.environments import Distribution
 from keelmirror.install.trees.pypi.interpreters import Interpreter, NeedsInstaller
+from keelmirror.install.trees.pypi.markers import normal_name
 from keelmirror.install.trees.pypi.memory import remembered
 from keelmirror.install.trees.pypi.removal import finish_removal
-from keelmirror.install.trees.pypi.tree import PUBLIC_INDEXES, Fallback, PythonLayout, checkable
+from keelmirror.install.trees.pypi.sources import (
+    PUBLIC_INDEXES,
+    Source,
+    uv_cache_info,
+    uv_direct_url,
+)
+from keelmirror.install.trees.pypi.tree import Fallback, PythonLayout, checkable
 from keelmirror.install.trees.pypi.uv_graph import ExtrasAndGroups, Graph
 from keelmirror.install.trees.pypi.uv_project import UvProject
 from keelmirror.install.trees.pypi.wheels import Style
-from keelmirror.toolchains.pypi.scan.uv_files import workspace_root
+from keelmirror.toolchains.pypi.scan.uv_files import table, workspace_root
 
 _PYTHON = re.compile(r'\A[^[]*?^requires-python = "([^"\\]*)"', re.MULTILINE)
 _SOURCE_TREE = re.compile(rb"^source = \{ (?:editable|directory) = ", re.MULTILINE)
-# Each package's file, or None if it is from no registry; those that the project itself names; and
-# the paths of local archives.
-_Plan = tuple[dict[str, Table | None], set[str], list[str]]
+# Each package's file, or None if it is from no registry; those that the project itself names; the
+# paths of local archives; and each folder's name, version, path and whether it is editable.
+_Plan = tuple[dict[str, Table | None], set[str], list[str], list[tuple[str, str, str, bool]]]
+_PLAIN_BUILD = {"uv_build.json": b"{}"}  # one without settings
 
 
 def plan(request: InstallRequest) -> Layout | None:
@@ -74,7 +84,12 @@ def _select(text: str, asked: ExtrasAndGroups, interpreter: Interpreter) -> _Pla
         raise NeedsInstaller("uv.lock gives two versions of one package")
     needed = (it for it in packages if "virtual" not in it["source"])
     paths = [it["source"]["path"] for it in packages if "path" in it["source"]]
-    return {it["name"]: _file(it, interpreter) for it in needed}, direct, paths
+    folders = [
+        (it["name"], str(it.get("version", "")), str(it["source"][kind]), kind == "editable")
+        for it in packages
+        for kind in it["source"].keys() & {"editable", "directory"}
+    ]
+    return {it["name"]: _file(it, interpreter) for it in needed}, direct, paths, folders
 
 
 def _file(package: Table, interpreter: Interpreter) -> Table | None:
@@ -117,8 +132,8 @@ class UvLayout(PythonLayout):
         if settings.get("relocatable") == "true":
             raise NeedsInstaller("the environment is relocatable")
         platform = interpreter.markers, interpreter.wheel_tags
-        key = "files and paths", sha256(content).digest(), asked, platform
-        files, self._direct, paths = remembered(
+        key = "files, paths and folders", sha256(content).digest(), asked, platform
+        files, self._direct, paths, folders = remembered(
             request.home, key, partial(_select, text, asked, interpreter)
         )
         compiles = (
@@ -136,6 +151,36 @@ class UvLayout(PythonLayout):
         self.extraneous = environment.installed.keys() - files.keys()
         if "uv" not in settings or settings.get("seed") == "true":
             self.extraneous -= {"pip", "uv", *["setuptools", "wheel"] * (interpreter.minor < 12)}
+        if self.left_to_installer and not request.ignore_scripts:
+            manifest = parse_toml(text)["manifest"] if "\nbuild-constraints = " in text else {}
+            self.rules = project.build_rules(manifest.get("build-constraints", ()))
+        for archive in self.archives if self.rules else ():
+            if (name := archive.target.project) in self.left_to_installer:
+                self._build(Source(name, archive.target.version or "", archive, _PLAIN_BUILD))
+        for name, version, path, is_editable in folders if self.rules else ():
+            with suppress(ValueError, OSError):
+                folder = Path(os.path.abspath(lockfile.parent / path))
+                source = self._of_folder(name, version, folder, is_editable)
+                self._build(source._replace(own_backend=project.own_backend(folder)))
+        taken = {it.name for it in self.to_build}
+        self.runs_commands |= bool(self.left_to_installer - taken) and not request.ignore_scripts
+
+    def _of_folder(self, name: str, version: str, folder: Path, is_editable: bool) -> Source:
+        notes = _PLAIN_BUILD | {
+            "direct_url.json": uv_direct_url(folder, is_editable),
+            "uv_cache.json": uv_cache_info(folder, self.request.env),
+        }
+        projects = {folder, workspace_root(folder), self.lockfile.parent}
+        sources = (table(it / "pyproject.toml", "tool", "uv", "sources") for it in projects)
+        elsewhere = {normal_name(it) for each in sources for it in each}
+        return Source(name, version, folder, notes, is_editable, elsewhere)
+
+    def _build(self, source: Source) -> None:
+        def is_current(old: Distribution) -> bool:
+            is_noted = all(old.read(name).encode() == it for name, it in source.notes.items())
+            return is_noted and old.has_version(source.version or old.version)
+
+        self.build(source, is_current)
 
     def is_requested(self, name: str) -> bool:
         return name in self._direct

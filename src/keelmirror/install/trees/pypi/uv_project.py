@@ -2,6 +2,8 @@
 
 import os
 import re
+from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -9,6 +11,7 @@ from keelmirror.config import user_folder
 from keelmirror.ecosystems.documents import Table
 from keelmirror.install.trees.layout import InstallRequest, find_program
 from keelmirror.install.trees.pypi import interpreters
+from keelmirror.install.trees.pypi.dependencies import parse_dependency
 from keelmirror.install.trees.pypi.environments import (
     PROMPT,
     VirtualEnvironment,
@@ -17,6 +20,7 @@ from keelmirror.install.trees.pypi.environments import (
 from keelmirror.install.trees.pypi.interpreters import Interpreter, NeedsInstaller
 from keelmirror.install.trees.pypi.markers import allows, normal_name
 from keelmirror.install.trees.pypi.memory import file_identity, remembered
+from keelmirror.install.trees.pypi.sources import BuildRules, uv_cutoff
 from keelmirror.install.trees.pypi.uv_graph import ExtrasAndGroups
 from keelmirror.toolchains.pypi.scan.import_path import read_settings
 from keelmirror.toolchains.pypi.scan.uv_files import (
@@ -27,7 +31,7 @@ from keelmirror.toolchains.pypi.scan.uv_files import (
     uv_table,
 )
 
-# Those that are followed here, or that matter only to resolving, building, downloading or output.
+# Those that are followed here, or that matter only to locking, downloading or output.
 # The lists are of uv 0.14.
 _HARMLESS = re.compile(
     r"compile-bytecode|default-groups|dev-dependencies|no-dev|no-default-groups"
@@ -35,18 +39,23 @@ _HARMLESS = re.compile(
     r"|python-install-(bin|dir|mirror|registry)|managed|(no-)?managed-python|no-(system-)?config"
     r"|config-file|frozen|workspace|package|sources|pip|no-sources(-package)?|add-bounds"
     r"|audit\.(ignore(-until-fixed)?|malware-check-url)|malware-check-url"
-    r"|(default-)?index|(extra-)?index-url|index-strategy|index-.+-(username|password)|no-index"
-    r"|find-links|keyring-provider|resolution|prerelease(-package)?|fork-strategy|conflicts"
-    r"|exclude-newer(-package)?|(exclude|override|constraint|build-constraint)-dependencies"
-    r"|(required-)?environments|dependency-metadata|upgrade(-package)?|build-(backend|constraint)"
-    r"|no-build-isolation(-package)?|extra-build-(dependencies|variables)|no-build"
-    r"|config-settings(-package)?|cache-(dir|keys)|no-cache|link-mode|native-tls|system-certs"
-    r"|(allow-)?insecure-host|http-(proxy|retries|(connect-)?timeout)|offline|no-progress"
+    r"|(default-)?index|(extra-)?index-url|index-strategy|index-.+-(username|password)"
+    r"|keyring-provider|fork-strategy|conflicts|(exclude|override|constraint)-dependencies"
+    r"|(required-)?environments|upgrade(-package)?|build-backend"
+    r"|exclude-newer|build-constraint-dependencies"
+    r"|cache-(dir|keys)|no-cache|link-mode|native-tls|system-certs"
+    r"|(allow-)?insecure-host|http-(proxy|retries|(connect-)?timeout)|no-progress"
     r"|concurrent-(builds|cache-reads|downloads|installs)|trusted-publishing|check-url"
     r"|publish-(check-url|index|no-attestations|password|token|url|username)|tool-(bin-)?dir"
     r"|no-sync|(no-)?env-file|run-((max-)?recursion-depth|rlimit-nofile)|install-dir|no-wrap"
-    r"|no-modify-path|lock-timeout|torch-backend|system-python|required-version"
+    r"|no-modify-path|lock-timeout|system-python|required-version"
     r"|no-github-fast-path"
+)
+# Those that matter only to builds, which they leave to uv.
+_FOR_BUILDS = re.compile(
+    r"no-index|find-links|offline|resolution|prerelease(-package)?|exclude-newer-package"
+    r"|build-constraint|dependency-metadata|torch-backend|config-settings(-package)?"
+    r"|no-build(-isolation(-package)?)?|extra-build-(dependencies|variables)"
 )
 # Those that change the result, unless they are off. Of any other, nothing says what off means.
 _OFF_BY_DEFAULT = re.compile(
@@ -69,6 +78,7 @@ class UvProject:
         self._request, self._root = request, root
         self._own = table(request.folder / "pyproject.toml")
         self._settings: Table = {}
+        self._every: list[Table] = []  # each file's that counts, and the variables'
         self._uv = find_program("uv", request.env, request.folder)
         env = request.env
         named = env.get("UV_CONFIG_FILE")
@@ -76,10 +86,11 @@ class UvProject:
         for file in settings_files(env, request.folder, root, named, not self._reads_files):
             is_projects = root.is_relative_to(file.parent)
             if not (is_projects and self._settings):  # only the nearest project's count
-                self._settings = _settings_in(file) | self._settings
-        for name, value in env.items():
-            if name.startswith("UV_") and value:
-                self._settings[name[3:].lower().replace("_", "-")] = value
+                self._every.append(_settings_in(file))
+                self._settings = self._every[-1] | self._settings
+        ours = ((name[3:], it) for name, it in env.items() if name.startswith("UV_") and it)
+        self._every.append({name.lower().replace("_", "-"): it for name, it in ours})
+        self._settings |= self._every[-1]
 
     def check_settings(self) -> None:
         if not os.path.isfile(self._request.folder / "pyproject.toml"):
@@ -90,20 +101,54 @@ class UvProject:
             raise NeedsInstaller("uv's setting managed is off")
         for key, value in self._settings.items():
             is_off = value in (False, "false", "0", []) and _OFF_BY_DEFAULT.fullmatch(key)
-            if not (is_off or _HARMLESS.fullmatch(key)):
+            if not (is_off or _HARMLESS.fullmatch(key) or _FOR_BUILDS.fullmatch(key)):
                 raise NeedsInstaller(f"uv's setting {key} is set")
-        if needed := self._settings.get("required-version"):
-            self._check_version(needed)
-
-    def _check_version(self, needed: str) -> None:
-        if uv := self._uv:
-            version = remembered(
-                self._request.home,
-                file_identity(uv),
-                lambda: interpreters.output_of(self._request, uv, "--version").decode(),
-            )
-            if not allows(f"=={needed}" if needed[0].isdigit() else needed, version.split()[1]):
+        if (needed := self._settings.get("required-version")) and self._uv:
+            specifiers = f"=={needed}" if needed[0].isdigit() else needed
+            if not allows(specifiers, self._version(self._uv)):
                 raise NeedsInstaller(f"the project needs uv {needed}")
+
+    def _version(self, uv: str) -> str:
+        def ask() -> str:
+            return interpreters.output_of(self._request, uv, "--version").decode()
+
+        return remembered(self._request.home, file_identity(uv), ask).split()[1]
+
+    def build_rules(self, constraints: Sequence[Table]) -> BuildRules | None:
+        """None if a setting leaves every build to uv. It joins the lists of all its files."""
+        indexes: list[str] = []
+        for settings in self._every:
+            if any(it for key, it in settings.items() if _FOR_BUILDS.fullmatch(key)):
+                return None
+            for key in ("index", "default-index", "index-url", "extra-index-url"):
+                named = settings.get(key, [])
+                for it in named.split() if isinstance(named, str) else named:
+                    if isinstance(it, str):
+                        indexes.append(it)
+                    elif not it.get("explicit"):
+                        if it.keys() - {"name", "url", "default", "explicit", "publish-url"}:
+                            return None
+                        indexes.append(it["url"])
+        if any(it.keys() - {"name", "specifier"} for it in constraints):
+            return None
+        specifiers: dict[str, str] = defaultdict(str)
+        for it in constraints:
+            specifiers[it["name"]] += f"{it.get('specifier', '')},"
+        try:
+            cutoff = uv_cutoff(str(it)) if (it := self._settings.get("exclude-newer")) else None
+        except ValueError:
+            return None
+        return BuildRules(indexes, not self.is_set("no-cache"), {**specifiers}, cutoff)
+
+    def own_backend(self, folder: Path) -> str:
+        """uv, if it would build this folder by itself."""
+        system = table(folder / "pyproject.toml", "build-system")
+        if not self._uv or system.get("build-backend") != "uv_build":
+            return ""
+        needed = [*map(parse_dependency, system["requires"])]
+        if len(needed) != 1 or not (it := needed[0]) or (it.name, it.marker) != ("uv-build", ""):
+            return ""
+        return self._uv if allows(it.specifiers, self._version(self._uv)) else ""
 
     def has_setting(self, key: str) -> bool:
         return bool(self._settings.get(key))

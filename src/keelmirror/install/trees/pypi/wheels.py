@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from typing import NamedTuple
 
@@ -11,6 +11,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.install.trees.layout import Placement, StagedTree, StoredPackage
 from keelmirror.install.trees.pypi.interpreters import NeedsInstaller
 from keelmirror.install.trees.pypi.markers import normal_name
+from keelmirror.toolchains.pypi.scan.holdings import BUILT_BELOW_GATE
 from keelmirror.toolchains.pypi.scan.record_file import RecordFile
 
 _ENTRY_POINT = re.compile(
@@ -93,9 +94,18 @@ def _first(text: str, name: str) -> str:
 class Wheel:
     """One that is being installed. It raises NeedsInstaller where an installer would complain."""
 
-    def __init__(self, target: Target, package: StoredPackage, style: Style) -> None:
-        self.name, self.package, self._style = target.project, package, style
-        self._filename, self._version = target.filename, target.version or ""
+    def __init__(
+        self,
+        target: Target,
+        package: StoredPackage,
+        style: Style,
+        notes: Mapping[str, bytes] = {},
+        is_from_sdist: bool = False,
+    ) -> None:
+        """`notes` are further files for its .dist-info."""
+        self.name, self.package, self._style, self._notes = target.project, package, style, notes
+        self._is_from_sdist = is_from_sdist
+        self._filename, self.version = target.filename, target.version or ""
         # Where each file goes, from the environment's root, unless that is site-packages.
         self.moved: dict[str, str] = {}
         self.written: dict[str, tuple[bytes, bool]] = {}  # with whether each is executable
@@ -109,7 +119,8 @@ class Wheel:
         self._data = self.info.removesuffix("dist-info") + "data"
         self.metadata = self._text("METADATA")
         self._check()
-        skip = [f"{self.info}/{it}" for it in _OWN]
+        self._record = self._text("RECORD")  # while the archive is in memory
+        skip = [f"{self.info}/{it}" for it in (*_OWN, *notes)]
         self.placements = [Placement(style.site, skip=skip)]
         scripts = self._entry_points()
         if self._data in self.tops:
@@ -133,8 +144,8 @@ class Wheel:
 
     def _check(self) -> None:
         name, version = (_first(self.metadata, key) for key in ("name", "version"))
-        is_version = version == self._version or PyPI().release_id(version) == PyPI().release_id(
-            self._version
+        is_version = version == self.version or PyPI().release_id(version) == PyPI().release_id(
+            self.version
         )
         if normal_name(name) != self.name or not is_version:
             raise self._odd("has another name or version inside")
@@ -183,7 +194,7 @@ class Wheel:
             if to.startswith("lib64/"):
                 raise self._odd("has files for lib64, which is a link")
             self.moved[path] = to
-            if kind == "scripts" and self._starts_with(path, b"#!python"):
+            if kind == "scripts" and self.package.starts_with(path, b"#!python"):
                 content = style.with_shebang(self.package.read(path))
                 self.written[to] = content, is_uv or path in self._executable
                 skipped.append(path)
@@ -197,10 +208,6 @@ class Wheel:
     @cached_property
     def _executable(self) -> set[str]:
         return {it.path for it in self.package.files if it.executable}
-
-    def _starts_with(self, path: str, start: bytes) -> bool:
-        with open(self.package.path(path), "rb") as file:  # some scripts are large programs
-            return file.read(len(start)) == start
 
     def empty_folders(self) -> Iterator[str]:
         """uv makes them, and pip does not."""
@@ -233,7 +240,7 @@ class Wheel:
     def own_files(self, bytecode: Iterable[str], is_requested: bool) -> dict[str, bytes]:
         """RECORD and the others that the installer adds to .dist-info."""
         is_uv = self._style.installer == "uv"
-        record, paths = RecordFile(self._text("RECORD")), set(self.paths)
+        record, paths = RecordFile(self._record), set(self.paths)
         if paths != record.rows.keys():
             self._complete(record, paths)
         for path, to in self.moved.items():
@@ -243,12 +250,16 @@ class Wheel:
         files = {
             "INSTALLER": b"uv" if is_uv else b"pip\n",
             **({"REQUESTED": b""} if is_requested else {}),
+            **self._notes,
         }
         for name, content in files.items():
             record.add_content(f"{self.info}/{name}", content)
         for path in () if is_uv else bytecode:
             record.add_bytecode(self._from_site(path))
         files["RECORD"] = record.encode("\n" if is_uv else "\r\n")
+        if self._is_from_sdist:  # as the gate marks an installer's build
+            mark = f"\n{self.info}/{BUILT_BELOW_GATE},,\n".encode()
+            files |= {"RECORD": files["RECORD"].rstrip(b"\r\n") + mark, BUILT_BELOW_GATE: b""}
         return {f"{self._style.site}/{self.info}/{name}": it for name, it in files.items()}
 
     def _complete(self, record: RecordFile, paths: set[str]) -> None:

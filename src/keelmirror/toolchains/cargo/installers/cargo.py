@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from keelmirror.toolchains.cargo.installers.home import home_for, link_new_settings
+from keelmirror.toolchains.cargo.installers.kept_addresses import put_back
 from keelmirror.toolchains.installers.eviction import Eviction
 from keelmirror.toolchains.installers.installer import (
     LAUNCHER,
@@ -47,6 +48,9 @@ class CargoCli(Installer):
         network = {"CARGO_HTTP_PROXY": access.url, "CARGO_HTTP_CAINFO": env["SSL_CERT_FILE"]}
         return home_for(env, None, Path(env[CACHE])) | network
 
+    def tidy(self, env: Mapping[str, str]) -> None:
+        put_back(env)
+
     def verb(self, call: Invocation) -> str:
         return next((it for it, _ in self.plain_words(call) if not it.startswith("+")), "")
 
@@ -70,6 +74,13 @@ class CargoCli(Installer):
 
     def check_start(self, call: Invocation) -> None:
         link_new_settings(call.env, call.cwd)
+
+    def needs_launcher(self, call: Invocation) -> bool:
+        from keelmirror.toolchains.cargo.installers.plan import misses_users_cache
+
+        return CACHE in call.env and misses_users_cache(
+            call, self.verb(call), Path(call.env[CACHE])
+        )
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         from keelmirror.toolchains.cargo.installers.plan import plan

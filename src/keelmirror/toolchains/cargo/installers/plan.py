@@ -13,7 +13,13 @@ from keelmirror.ecosystems.cargo.manifests import Requirement, allows
 from keelmirror.ecosystems.cargo.names import release_named
 from keelmirror.ecosystems.pins import READ_ERRORS
 from keelmirror.ecosystems.targets import Target
-from keelmirror.toolchains.cargo.installers.home import HOME, home_for, own_home, users_home
+from keelmirror.toolchains.cargo.installers.home import (
+    HOME,
+    home_for,
+    is_linked,
+    own_home,
+    users_home,
+)
 from keelmirror.toolchains.cargo.installers.prefetch import CargoPlan
 from keelmirror.toolchains.cargo.installers.settings import CargoSettings
 from keelmirror.toolchains.cargo.installers.workspace import registry_requirements, workspace_root
@@ -43,16 +49,11 @@ def plan(call: Invocation, verb: str, access: AgentAccess, cache: Path) -> Cargo
     with suppress(*READ_ERRORS):  # Cargo says what is wrong with it
         settings = CargoSettings(start, home)
         env |= _for_git(call, settings, access)
-        if verb == "install":
-            if not settings.get("install", "root"):
-                env["CARGO_INSTALL_ROOT"] = call.env.get("CARGO_INSTALL_ROOT", str(home))
-            result = _for_programs(call.arguments[call.arguments.index(verb) + 1 :])
-        elif not settings.has_local_source():
-            manifest = Words(call.arguments, [_MANIFEST]).value(_MANIFEST) or "Cargo.toml"
-            result = _for_project(verb, (call.cwd / manifest).parent.resolve())
+        if verb == "install" and not settings.get("install", "root"):
+            env["CARGO_INSTALL_ROOT"] = call.env.get("CARGO_INSTALL_ROOT", str(home))
+        result = _wanted(call, verb, settings)
         may_choose = GATED in call.env and _is_offline(call, settings)
-        words = call.arguments if verb == "install" else ()  # any of which may name a crate
-        if may_choose and _has_more(home, cache, result, words):
+        if may_choose and _has_more(call, verb, cache, result):
             env |= {HOME: call.env.get(HOME)} | users_home(call.env)
     result.env = env
     if GATED not in call.env:
@@ -60,22 +61,42 @@ def plan(call: Invocation, verb: str, access: AgentAccess, cache: Path) -> Cargo
     return result
 
 
+def misses_users_cache(call: Invocation, verb: str, cache: Path) -> bool:
+    """Whether `plan` would give it the user's own home, which it does not have."""
+    if not (is_linked(call.env) and GATED in call.env):
+        return False
+    settings = CargoSettings(call.cwd, own_home(call.env))
+    return _is_offline(call, settings) and _has_more(
+        call, verb, cache, _wanted(call, verb, settings)
+    )
+
+
+def _wanted(call: Invocation, verb: str, settings: CargoSettings) -> CargoPlan:
+    if verb == "install":
+        return _for_programs(call.arguments[call.arguments.index(verb) + 1 :])
+    if settings.has_local_source():
+        return CargoPlan()
+    manifest = Words(call.arguments, [_MANIFEST]).value(_MANIFEST) or "Cargo.toml"
+    return _for_project(verb, (call.cwd / manifest).parent.resolve())
+
+
 def _is_offline(call: Invocation, settings: CargoSettings) -> bool:
     is_set = call.env.get("CARGO_NET_OFFLINE") == "true" or settings.get("net", "offline")
     return bool(is_set) or not {"--offline", "--frozen"}.isdisjoint(call.arguments)
 
 
-def _has_more(home: Path, cache: Path, plan: CargoPlan, words: Sequence[str]) -> bool:
+def _has_more(call: Invocation, verb: str, cache: Path, plan: CargoPlan) -> bool:
     """Whether the user's cache has more of what is locked, or else of what is asked for."""
     locked = {pin.release for it in plan.locked for pin in it.pins}
     names = {str(it.get("package") or it["name"]).lower() for it in plan.needs}
+    words = call.arguments if verb == "install" else ()  # any of which may name a crate
     names |= {it.partition("@")[0].lower() for it in words}
 
     def count(folder: Path) -> int:
         found = {release_named(it.stem) for it in folder.glob("cache/*/*.crate")}
         return len(found & locked) + len(names.intersection(it.project for it in found if it))
 
-    return count(home / "registry") > count(cache)
+    return count(own_home(call.env) / "registry") > count(cache)
 
 
 def _for_programs(words: Sequence[str]) -> CargoPlan:

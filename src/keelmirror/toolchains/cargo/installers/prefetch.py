@@ -13,7 +13,11 @@ from keelmirror.ecosystems.documents import Table
 from keelmirror.ecosystems.listing import listing_blobs, offered
 from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.targets import Target
-from keelmirror.toolchains.installers.agent_services import AgentServices, fetch_listings
+from keelmirror.toolchains.installers.agent_services import (
+    AgentServices,
+    fetch_listings,
+    prove_listings,
+)
 from keelmirror.toolchains.installers.installer import Plan
 from keelmirror.verify.leaves import Entry, Leaf, State
 
@@ -39,11 +43,8 @@ async def prefetch(agent: AgentServices, plan: CargoPlan) -> None:
     missing = _missing(agent, plan, [it for it in plan.prefetch if it.version])
     if plan.settled:  # Cargo has the lines of what is in its cache
         projects = list({it.whole for it in missing})
-    else:
-        agent.revalidate_ahead(projects)
-    await asyncio.gather(
-        fetch_listings(agent, projects), _files(agent, plan, missing), _resolve(agent, plan)
-    )
+    listings = fetch_listings(agent, projects, revalidate=not plan.settled)
+    await asyncio.gather(listings, _files(agent, plan, missing), _resolve(agent, plan))
 
 
 def _missing(agent: AgentServices, plan: CargoPlan, releases: Iterable[Target]) -> list[Target]:
@@ -67,9 +68,8 @@ async def _resolve(agent: AgentServices, plan: CargoPlan) -> None:
         while needs and len(lines) < MAX_GUESSED:
             names = {name for it in needs if re.fullmatch(NAME, name := _crate(it))} - listed.keys()
             projects = [Target("cargo", it) for it in names]
-            agent.revalidate_ahead(projects)
             with agent.listings.coming(projects):
-                found = await agent.listings.lookup(projects) if projects else []
+                found = await prove_listings(agent, projects) if projects else []
                 listed |= {it.project: leaves for it, leaves in zip(projects, found, strict=True)}
                 picks = [(_newest(listed.get(_crate(it), []), it["req"]), it) for it in needs]
                 new = {it: it.manifest for it, _ in picks if it and it.manifest and it not in lines}

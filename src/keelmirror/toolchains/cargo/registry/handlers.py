@@ -19,6 +19,7 @@ from keelmirror.ecosystems.documents import Table
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import MALFORMED
 from keelmirror.errors import Cause, KeelError, Refused
+from keelmirror.toolchains.cargo.installers import kept_addresses
 from keelmirror.toolchains.registry.interface import (
     Exchange,
     NoRoute,
@@ -53,22 +54,32 @@ async def config(exchange: Exchange) -> web.StreamResponse:
         "dl": base + "crates/{sha256-checksum}/{crate}-{version}.crate",
         "api": base.rstrip("/"),
     }
-    settings |= {} if exchange.sure else await _own_addresses(exchange)
+    settings |= {} if exchange.sure else await _own_addresses(exchange, settings["dl"])
     if "Authorization" in exchange.request.headers:
         settings["auth-required"] = True
     return json_answer(settings)
 
 
-async def _own_addresses(exchange: Exchange) -> Table:
+async def _own_addresses(exchange: Exchange, instead: str) -> Table:
     """Cargo keeps these in the user's home, where a run without keel uses them too. So it gets the
     index's own, if that answers at once and they show which crate each download is.
+    Otherwise they are put back once its command has ended.
     """
-    with suppress(KeelError, TimeoutError, *MALFORMED):
+    usable, answered = Table(), asyncio.Event()
+
+    async def ask(_: object) -> None:
+        with suppress(KeelError, *MALFORMED):
+            _, page = await exchange.hosts_page(needed=False, may_be_source=False)
+            if _NAMES_ITS_CRATE.fullmatch((own := json.loads(page))["dl"]):
+                usable.update({key: own[key] for key in ("dl", "api") if key in own})
+            kept_addresses.remember(instead, page)
+        answered.set()
+
+    exchange.in_background(ask)
+    with suppress(TimeoutError):
         async with asyncio.timeout(_PATIENCE):
-            own = json.loads((await exchange.hosts_page(needed=False, may_be_source=False))[1])
-        if _NAMES_ITS_CRATE.fullmatch(own["dl"]):
-            return {key: own[key] for key in ("dl", "api") if key in own}
-    return {}
+            await answered.wait()
+    return usable
 
 
 async def index_file(exchange: Exchange) -> web.StreamResponse:

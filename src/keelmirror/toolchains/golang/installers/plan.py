@@ -24,7 +24,8 @@ def plan(call: Invocation, verb: str, cache: Path) -> GoPlan:
             is_vendored = top.with_name("vendor").is_dir() and "mod" not in "".join(call.arguments)
             if not is_vendored and verb not in ("list", "mod graph", "tool"):
                 wanted = [*_wanted(workspace, settings, cache)]
-    return GoPlan(prefetch=wanted, hashed=frozenset(summed), optional=settings.optional)
+    optional = settings.optional
+    return GoPlan(prefetch=wanted, hashed=frozenset(summed), optional=optional, modules=cache)
 
 
 def _nearest(start: Path, name: str) -> Path | None:

@@ -14,7 +14,6 @@ from keelmirror.disk import replace_file
 from keelmirror.ecosystems.golang.paths import DOWNLOADS, path_of
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
-from keelmirror.toolchains.golang.installers.settings import MODULES
 from keelmirror.toolchains.installers.agent_services import AgentServices
 from keelmirror.toolchains.installers.installer import Plan
 from keelmirror.verify.leaves import Entry
@@ -25,6 +24,7 @@ FILLED_AT_ONCE = 100
 
 @dataclass
 class GoPlan(Plan):
+    modules: Path = Path()  # the command's module cache
     filled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def __post_init__(self) -> None:
@@ -45,7 +45,7 @@ async def prefetch(agent: AgentServices, plan: Plan) -> None:
         await cache.note(entries := await agent.client.prefetch(plan.prefetch))
         for at in range(0, len(entries), FILLED_AT_ONCE):
             some = entries[at : at + FILLED_AT_ONCE]
-            await agent.use_contents(some, partial(_fill, cache.folder / MODULES, some))
+            await agent.use_contents(some, partial(_fill, plan.modules, some))
     finally:
         plan.filled.set()
 

@@ -1,6 +1,6 @@
 """Fetching ahead in batches, along the graph of POMs that Maven reads one request at a time.
 
-What it finds is a guess, and decides nothing: the installer asks for what it needs.
+What it finds is a guess, and releases nothing: the installer asks for what it needs.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ MAX_POMS = 20_000
 PATIENCE = 120.0
 GATHERING_SECONDS = 0.002  # for the other POMs of one step to join a batch
 REMEMBERED_SECONDS = 600.0
+ABSENT_SECONDS = 60.0
 
 Managed = Mapping[object, Dependency]
 
@@ -51,6 +52,20 @@ class _Memory:
 
 
 _memories: WeakKeyDictionary[AgentServices, _Memory] = WeakKeyDictionary()
+_absent_until: dict[Target, float] = {}
+
+
+def _note_absent(jar: Target) -> None:
+    if len(_absent_until) > MAX_POMS:
+        _absent_until.clear()
+    _absent_until[jar] = time.monotonic() + ABSENT_SECONDS
+
+
+def was_just_absent(jar: Target) -> bool:
+    """Whether the walk has proved that the catalog has neither this jar nor a stop of it. That
+    counts for one request, which would otherwise take four round trips to learn the same.
+    """
+    return time.monotonic() < _absent_until.pop(jar, 0)
 
 
 async def prefetch(agent: AgentServices, wanted: Wanted) -> None:
@@ -192,8 +207,11 @@ class _Walk:
         with its jar, also while upstream is down.
         """
         with suppress(KeelError, OSError):
-            leaves = chain(*await self._agent.client.lookup(jars))
-            seen = (it for it in leaves if type(it) is Entry and it.state is State.SEEN)
+            found = await self._agent.client.lookup(jars)
+            for jar, leaves in zip(jars, found, strict=True):
+                if jar.verdict(leaves).state is State.UNLISTED:
+                    _note_absent(jar)
+            seen = (it for it in chain(*found) if type(it) is Entry and it.state is State.SEEN)
             await self._fetch([Target.of(it) for it in seen if not it.dropped])
 
     async def _fetch(self, files: Sequence[Target]) -> None:

@@ -75,6 +75,14 @@ class Mvn(jvm.JvmInstaller):
         if self.is_running(call) and _build(call).has_proxy():
             raise past_its_shim("Maven", "its settings name a proxy")
 
+    def needs_launcher(self, call: Invocation) -> bool:
+        """Its script, where `check_start` would refuse the JVM."""
+        if self.is_running(call):
+            return False
+        extensions = _extensions_in((build := _build(call)).jvm_words)
+        last = call.env.get("MAVEN_DEBUG_OPTS", "")
+        return build.has_proxy() or any(it not in last for it in extensions)
+
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan = (build := _build(call)).plan(access)
         own = " ".join([*build.words, call.env.get(jvm.LAST_OPTIONS, "")])

@@ -83,10 +83,12 @@ async def _require_optional_jar(exchange: Exchange, jar: Target) -> None:
     """Gradle takes a jar that the POM does not promise, and goes on without it after any error.
     So it gets that POM only if the jar can be had.
     """
+    if not await has_no_code(exchange, jar.release) or graph.was_just_absent(jar):
+        return
     lacking = {it.position: it.cause for it in await exchange.verdicts([jar, jar.release])}
     # A release is unlisted while intake has seen one of its files, and not admitted it.
     may_exist = 0 in lacking and (1 in lacking or lacking[0] is Cause.REVOKED)
-    if may_exist and await has_no_code(exchange, jar.release):
+    if may_exist:
         try:
             await exchange.require(jar)
         except Refused as error:

@@ -3,6 +3,8 @@
 import os
 import re
 from collections.abc import Iterable, Mapping
+from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 from keelmirror.config import user_home
@@ -11,14 +13,19 @@ from keelmirror.roots import real_path
 from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.eviction import Eviction
 from keelmirror.toolchains.installers.installer import (
+    GATED,
     NOWHERE,
     AgentAccess,
     Changes,
     Invocation,
+    Plan,
     own_value,
 )
+from keelmirror.toolchains.installers.linked_cache import MANY
+from keelmirror.toolchains.npm.installers import bun_links
 from keelmirror.toolchains.npm.installers.certificates import bundle_for
-from keelmirror.toolchains.npm.installers.common import JsInstaller, tools_with
+from keelmirror.toolchains.npm.installers.common import JsInstaller, limit_connections, tools_with
+from keelmirror.toolchains.npm.scan.project import NpmProject
 
 _ENTRY = re.compile(r"((?:@[^/@]++/)?[^/@]++)@(\d+\.\d+\.\d+)([-+@_])")
 _EVALUATING = "-e", "--eval", "-p", "--print"
@@ -28,6 +35,7 @@ _VALUED = (
 )
 _SUFFIXES = ".js", ".jsx", ".cjs", ".mjs", ".ts", ".tsx", ".cts", ".mts"
 _ENDINGS = "", *_SUFFIXES, *(f"/index{it}" for it in _SUFFIXES)  # which it adds to a file's name
+_CACHE, _LINKING = "BUN_INSTALL_CACHE_DIR", "--backend=hardlink"
 _COPYING = "--backend=copyfile"  # through a hard link, an edit would reach the cache
 
 
@@ -46,10 +54,13 @@ class Bun(JsInstaller):
     source_files = ("bunfig.toml", "~/.bunfig.toml", "~/.config/.bunfig.toml", "bun.lock")
 
     def caches(self, cache: Path) -> dict[str, Path]:
-        return {"BUN_INSTALL_CACHE_DIR": cache / "bun"}
+        return {_CACHE: cache / bun_links.COPIED}
 
     def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
-        top = cache / "bun"
+        for top in (cache / bun_links.COPIED, bun_links.LinkedCache(cache).folder):
+            yield from self._evict_from(top, stopped)
+
+    def _evict_from(self, top: Path, stopped: Eviction) -> Iterable[Path]:
         for entry in (*top.glob("*@@@*"), *top.glob("@*/*@@@*")):
             if stopped.may_be_in(_named_by(str(entry.relative_to(top)), stopped)):
                 yield entry
@@ -73,6 +84,18 @@ class Bun(JsInstaller):
             "BUN_INSTALL": env.get("BUN_INSTALL") or str(home / ".bun"),
             "BUN_INSTALL_GLOBAL_STORE": "0",  # from which what is installed would run
         }
+
+    def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
+        plan = super().plan(call, access, cache)
+        limit_connections(plan, call, "BUN_CONFIG_MAX_HTTP_REQUESTS")
+        linked = bun_links.LinkedCache(cache)
+        if not {"cache", "--offline"}.isdisjoint(call.arguments):  # keel has two caches
+            plan.prepare = lambda _: linked.hand_over()
+        elif len(plan.prefetch) >= MANY and GATED in call.env and plan.arguments is not None:
+            modules = NpmProject(call.cwd).root / "node_modules"
+            if not os.path.lexists(modules):
+                plan.prepare = partial(_choose_cache, plan, linked, modules)
+        return plan
 
     def global_folders(self, call: Invocation) -> Iterable[Path]:
         home = Path(call.env.get("BUN_INSTALL") or user_home(call.env) / ".bun")
@@ -105,6 +128,16 @@ class Bun(JsInstaller):
     def downloads_only_packages(self, call: Invocation) -> bool:
         """It runs scripts in its own process."""
         return self.verb(call) in (*self.installing, "remove", "rm", "audit", "outdated")
+
+
+def _choose_cache(
+    plan: Plan, linked: bun_links.LinkedCache, modules: Path, ending: ExitStack
+) -> None:
+    """Only a large install of a new tree may link. What its scripts start still copies."""
+    with suppress(OSError):  # then Bun fetches what its usual cache lacks
+        if linked.lend(modules, len(plan.prefetch), ending):
+            plan.env[_CACHE], plan.before_scripts = str(linked.folder), linked.seal
+            plan.arguments = Words(plan.arguments or (), ()).rewritten((), [_LINKING])
 
 
 def _named_by(entry: str, stopped: Eviction) -> list[Target]:

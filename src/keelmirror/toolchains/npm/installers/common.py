@@ -28,6 +28,7 @@ _MODULES_OPTIONS = "--modules-dir", "--modules-folder"
 _MODULES_KEYS = r"(--(install\.)?)?modules-(dir|folder)|modulesDir"
 _MODULES_VARIABLES = "pnpm_config_modules_dir", "npm_config_modules_dir"
 _ONLY_LOCKING = "--package-lock-only", "--lockfile-only", "--resolution-only"
+_CONNECTIONS = "16"
 _NAMED = re.compile(r"(?:[^:]+@npm:)?((?:@[^/@]+/)?\w[^/@:]*)(?:@(.*))?")
 
 
@@ -141,11 +142,18 @@ class JsInstaller(Installer):
             if path := next(filter(Path.is_file, paths), None):
                 holding, lock = holdings.locked(path, path.name)
                 plan.locked.append(holding)
+                plan.settled = "--frozen-lockfile" in call.arguments
                 if verb in self.fetching:
                     plan.prefetch = [*lock.downloads, *{it.whole for it in lock.unresolved}]
             elif verb in self.fetching:
                 plan.wants += project.wants()
         return plan
+
+
+def limit_connections(plan: Plan, call: Invocation, variable: str) -> None:
+    """Each costs the agent a TLS handshake. Few will do where it fetches all the files ahead."""
+    if plan.prefetch and not plan.wants:
+        plan.env[variable] = call.env.get(variable) or _CONNECTIONS
 
 
 def options_for(*settings: str) -> tuple[str, ...]:

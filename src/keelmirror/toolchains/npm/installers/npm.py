@@ -11,6 +11,7 @@ from functools import partial
 from itertools import takewhile
 from pathlib import Path
 
+from keelmirror.home import DEFAULT_AGENT_PORT
 from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.eviction import Eviction, all_but
 from keelmirror.toolchains.installers.installer import (
@@ -156,6 +157,7 @@ class NpmCli(JsInstaller, NeedsProxy):
         plan.fill = partial(_fill, cache / "npm" / "_cacache")
         if self.verb(call) in _AT_THE_AGENT:
             plan.env |= spelled_once(call.env, {"npm_config_registry": f"{access.url}/npm/"})
+            plan.env |= _login_at_usual_port(call, access)
         if self.verb(call) == "publish":
             # Behind a proxy, npm holds the certificate of an IP address against "localhost".
             files = texts((*self.source_files, "package.json"), call.env, call.cwd)
@@ -164,6 +166,18 @@ class NpmCli(JsInstaller, NeedsProxy):
                 hosts = [own_value(call.env, it) or "" for it in ("no_proxy", "NO_PROXY")]
             plan.env["npm_config_noproxy"] = ",".join([NO_HOST, *hosts])
         return plan
+
+
+def _login_at_usual_port(call: Invocation, access: AgentAccess) -> Changes:
+    """npm finds a token by the registry's address, and another job's agent may have that port."""
+    usual = call.env.get("KEEL_AGENT_PORT", "").strip() or DEFAULT_AGENT_PORT
+    key = access.url.removeprefix("http:") + "/npm/:_authToken"
+    files = [text for _, text in texts(NpmCli.source_files[:5], call.env, call.cwd)]
+    said = "\n".join([*(f"{name}={it}" for name, it in call.env.items()), *files])
+    found = re.search(
+        rf"(?m)^(?i:npm_config_)?//127\.0\.0\.1:{usual}/npm/:_authToken *= *(\S+)", said
+    )
+    return {f"npm_config_{key}": found[1].strip("\"'")} if found and key not in said else {}
 
 
 def _names_its_registry(call: Invocation) -> bool:

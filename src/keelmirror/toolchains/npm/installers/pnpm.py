@@ -1,6 +1,5 @@
 """pnpm, both the native program and the older ones that run on Node."""
 
-import json
 import os
 import re
 from collections.abc import Iterable, Mapping
@@ -9,7 +8,6 @@ from functools import partial
 from pathlib import Path
 
 from keelmirror.config import user_folder
-from keelmirror.disk import replace_file
 from keelmirror.ecosystems import semver
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin
 from keelmirror.ecosystems.targets import Target
@@ -28,9 +26,16 @@ from keelmirror.toolchains.installers.installer import (
 )
 from keelmirror.toolchains.installers.network import NeedsProxy, Network, usual_network
 from keelmirror.toolchains.npm.installers.certificates import bundle_for
-from keelmirror.toolchains.npm.installers.common import JsInstaller, given, options_for, tools_with
+from keelmirror.toolchains.npm.installers.common import (
+    JsInstaller,
+    given,
+    limit_connections,
+    options_for,
+    tools_with,
+)
 from keelmirror.toolchains.npm.installers.pnpm_eviction import evict_from_store, evict_listings
 from keelmirror.toolchains.npm.installers.pnpm_policies import spare_listings
+from keelmirror.toolchains.npm.installers.pnpm_state import name_store
 from keelmirror.toolchains.npm.scan.project import (
     PNPM_WORKSPACE,
     NpmProject,
@@ -41,13 +46,10 @@ from keelmirror.toolchains.scan.settings_files import stated, texts
 
 _FOLDER_OPTIONS = "--dir", "-C", "--prefix"
 _COPYING = "clone-or-copy"  # through a hard link, an edit would reach the store
-# Each connection costs the agent a TLS handshake, and pnpm would open about a hundred.
-_CONCURRENCY, _CONNECTIONS = "pnpm_config_network_concurrency", "16"
 # The setting, or what may set it out of sight.
 _TRUST_POLICY = re.compile(
     r"trust[-_]?pol|configDependencies|updateConfig|pnpmfile|userconfig", re.I
 )
-_STORE_LINE = re.compile(r"""^([ \t]*+"?storeDir"?: *)["']?.*/(v\d+)["']?(,?)$""", re.M)
 
 
 class Pnpm(JsInstaller, NeedsProxy):
@@ -160,8 +162,7 @@ class Pnpm(JsInstaller, NeedsProxy):
             plan.prefetch += {it.whole for it in plan.prefetch}
         elif plugins := _plugins(call.cwd):  # pnpm 10 never ends if it cannot read a new one
             plan.follow = partial(_require_allowed, plugins)
-        if plan.prefetch and not plan.wants:  # the agent fetches all of it ahead
-            plan.env[_CONCURRENCY] = call.env.get(_CONCURRENCY) or _CONNECTIONS
+        limit_connections(plan, call, "pnpm_config_network_concurrency")
         return plan
 
 
@@ -183,12 +184,3 @@ async def _require_allowed(plugins: list[Holding], agent: AgentServices) -> list
     if stopped := await agent.stopped(plugins):
         raise Refused(stopped.values())
     return []
-
-
-def name_store(state: Path, store: str) -> None:
-    """pnpm will not change a node_modules that was linked from another store, though it could."""
-    with suppress(OSError, ValueError):
-        text = state.read_text()
-        if store not in text:
-            named = _STORE_LINE.sub(lambda it: it[1] + json.dumps(f"{store}/{it[2]}") + it[3], text)
-            replace_file(state, named.encode(), sync=False, mode=state.stat().st_mode & 0o777)

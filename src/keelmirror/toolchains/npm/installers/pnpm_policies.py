@@ -26,13 +26,15 @@ _EXCLUSIONS = {
 
 async def spare_listings(agent: AgentServices, *, plan: Plan, call: Invocation) -> list[Holding]:
     for locked in plan.locked:
-        if await agent.stopped([locked]):  # which no listing has, so it could not even remove it
-            plan.env |= spelled_once(call.env, {"pnpm_config_trust_lockfile": "true"})
         releases = {it.release for it in locked.pins if it.release and not it.local}
         omitted = {
             it for it in releases - {*plan.prefetch} if plan.prefetch and it.ecosystem == "npm"
         }
-        if lacking := await _unlisted(agent, [*{it.whole for it in omitted}]):
+        unproved = [it for it in {it.whole for it in omitted} if not agent.listings.has(it)]
+        stopped, lacking = await asyncio.gather(agent.stopped([locked]), _unlisted(agent, unproved))
+        if stopped:  # which no listing has, so it could not even remove it
+            plan.env |= spelled_once(call.env, {"pnpm_config_trust_lockfile": "true"})
+        if lacking:
             with suppress(TimeoutError, KeelError):
                 async with asyncio.timeout(PATIENCE):
                     await agent.listings.lookup(lacking)

@@ -3,6 +3,7 @@
 import asyncio
 import re
 from collections.abc import Iterable, Sequence
+from functools import partial
 from pathlib import Path
 
 from keelmirror.ecosystems import may_bundle, semver
@@ -24,15 +25,23 @@ _SLOT = re.compile(r".[^@]*@[^_]*")
 async def prefetch(agent: AgentServices, plan: Plan) -> None:
     """A project means its listing. What was here for an earlier install is left alone."""
     new = _unserved(agent, plan.prefetch)
-    names = {it.project for it in new}
-    for lockfile in {it.path for it in plan.locked if it.path.name == "pnpm-lock.yaml"}:
-        new = _without_slots(new, lockfile.parent)
-        trust = stated(["pnpm-workspace.yaml"], "trustLockfile", {}, lockfile.parent)
-        if any(value == "true" for _, value in trust):  # or else it reads every listing
+    names, projects = {it.project for it in new}, [it for it in plan.prefetch if not it.version]
+    omitted: set[Target] = set()
+    for locked in (it for it in plan.locked if it.path.name == "pnpm-lock.yaml"):
+        new = _without_slots(new, locked.path.parent)
+        trust = stated(["pnpm-workspace.yaml"], "trustLockfile", {}, locked.path.parent)
+        if any(value == "true" for _, value in trust):
             names = {it.project for it in new}
-    projects = [it for it in plan.prefetch if it.version is None and it.project in names]
+        elif names and projects:  # it reads every listing, also of other platforms' packages
+            pins = (it for it in locked.pins if not it.local)
+            omitted = {it.release.whole for it in pins if it.release} - {*projects}
+    fetch = partial(fetch_listings, agent, revalidate=not plan.settled)
     await asyncio.gather(
-        _files(agent, plan, new), fetch_listings(agent, projects), _resolve(agent, plan)
+        _files(agent, plan, new),
+        fetch([it for it in projects if it.project in names]),
+        _resolve(agent, plan),
+        # By themselves, since upstream may have to be asked for them.
+        fetch([it for it in omitted if it.ecosystem == "npm"]),
     )
 
 
@@ -88,17 +97,17 @@ async def _files(agent: AgentServices, plan: Plan, releases: Sequence[Target]) -
     if not releases:
         return
     client = agent.client
-    entries = await client.prefetch(releases, large=False)
+    entries = await client.prefetch(releases, large=not plan.fill)
     await agent.caches["npm"].note(entries)
+    if not (use := plan.fill):
+        return
 
     async def fill(entries: list[Entry]) -> None:
-        if plan.fill is None:
-            return
         # A file that bundles others is left to a request, which checks and notes those too.
         plain = [entry for entry in entries if not may_bundle(entry)]
         for start in range(0, len(plain), FILLED_AT_ONCE):
             part = plain[start : start + FILLED_AT_ONCE]
-            await agent.use_contents(part, plan.fill)
+            await agent.use_contents(part, use)
 
     async def fill_large() -> None:
         if large := [Target.of(entry) for entry in entries if entry.size > INLINE_LIMIT]:

@@ -1,6 +1,7 @@
 """The installers of npm's packages."""
 
 import os
+import re
 from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
@@ -19,6 +20,11 @@ from keelmirror.toolchains.npm.installers.yarn import Yarn
 from keelmirror.toolchains.npm.scan.project import NpmProject
 from keelmirror.toolchains.npm.scan.records import NOTES
 
+_USUAL_PATH = re.compile(
+    r"(?:/[^/@]+)*/(?P<name>(?:@[^/]+/)?(?P<stem>[^/@]+))/-/"
+    r"(?P<file>(?P=stem)-(?P<version>[^/]+)\.tgz)"
+)
+
 
 class NpmToolchain(Toolchain):
     installers = (NpmCli(), Pnpm(), Yarn(), Bun())
@@ -35,6 +41,11 @@ class NpmToolchain(Toolchain):
 
     async def prefetch(self, agent: AgentServices, plan: Plan) -> None:
         await prefetch(agent, plan)
+
+    def usual_file_at(self, path: str) -> Target | None:
+        if path.endswith(".tgz") and (found := _USUAL_PATH.fullmatch(path)):
+            return Target("npm", found["name"], found["version"], found["file"])
+        return None
 
     def arrivals(self, call: Invocation, since: Callable[[Path], float]) -> list[Holding]:
         project = NpmProject(call.cwd)

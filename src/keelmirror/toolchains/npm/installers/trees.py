@@ -30,6 +30,9 @@ _LOCATION = re.compile(
     r'"packageLocation": "([^"]*-npm-(\d+\.\d+\.\d[^"/]*?)-[0-9a-f]{10}(?:-\w+\.zip)?)'
     r'/node_modules/([^"]+)/"'
 )
+_IS_PLAIN = re.compile(
+    r"(?:(?!\.\.?/)[^/]+/)*(?!\.\.?$)[^/]+"
+).fullmatch  # a path that only descends
 # By these an installer would take a tree for whole.
 STATES = (
     *(".package-lock.json", ".yarn-integrity", ".yarn-state.yml"),
@@ -37,24 +40,34 @@ STATES = (
 )
 
 
-def installed(
-    projects: Iterable[Path], since: float = 0, names: Collection[str] = (MODULES,)
-) -> list[Holding]:
+def installed(projects: Iterable[Path], since: float = 0) -> list[Holding]:
     """The trees of these folders, or only the packages that came after a time."""
-    return in_folders((it / name for it in projects for name in names), since)
+    return in_folders((it / MODULES for it in projects), since)
 
 
-def in_folders(folders: Iterable[Path], since: float = 0) -> list[Holding]:
-    """Likewise, for folders of modules."""
-    records, seen, found = InstallRecords(folders := [*folders]), set[str](), []
-    trees = {it: [*_packages(it, seen)] for it in dict.fromkeys(folders)}
-    has_links = any(trees.values())
+def in_folders(
+    folders: Iterable[Path],
+    since: float = 0,
+    stored: Iterable[str] = (),
+    known: Collection[str] = (),
+) -> list[Holding]:
+    """Likewise, for folders of modules. `stored` are more of them, within those.
+
+    The `known` packages and folders, by their real paths, are passed over.
+    """
+    records, walk, found = InstallRecords(folders := [*folders]), _Walk(known), []
+    trees = {it: [*walk.packages(real_path(it))] for it in dict.fromkeys(folders)}
+    has_links = any(trees.values()) or bool(known)
     for modules, linked in trees.items():
         packages = linked if has_links else _unlinked(modules)
         new = (it for it in packages if not since or _came(it, since))
         pins = dict.fromkeys(it for each in new for it in _pins(each, records))
         pins |= dict.fromkeys(map(Pin, _mapped(modules.parent, since)))
         found.append(Holding(modules, tuple(pins), f"delete {modules}, and install again"))
+    for folder in (it for it in stored if it not in known):
+        unlinked = walk.packages(walk.resolved(folder))
+        if pins := dict.fromkeys(it for each in unlinked for it in _pins(each, records)):
+            found.append(Holding(Path(folder), tuple(pins), found[0].way_out))
     return found
 
 
@@ -78,7 +91,7 @@ def _pins(package: str, records: InstallRecords) -> list[Pin]:
 def folders_of(modules: Path, release: Target) -> list[str]:
     """The real ones of a release, among those that can be loaded from there."""
     records = InstallRecords([modules])
-    return [it for it in _packages(modules, set()) if release in _releases(it, records)]
+    return [it for it in _packages(modules) if release in _releases(it, records)]
 
 
 def take_out(modules: Path, stopped: Collection[Target], since: float, keep: Keep) -> None:
@@ -87,7 +100,7 @@ def take_out(modules: Path, stopped: Collection[Target], since: float, keep: Kee
     Only what was written whole since then goes.
     """
     records = InstallRecords([modules])
-    packages = [it for it in _packages(modules, set()) if _came(it, since)]
+    packages = [it for it in _packages(modules) if _came(it, since)]
     gone = [f"{it}/" for it in packages if any(one in stopped for one in _releases(it, records))]
     for package in (it for it in packages if any(one.startswith(f"{it}/") for one in gone)):
         if not _is_installers(package, modules) or _has_older_files(package, since):
@@ -165,24 +178,68 @@ def _is_folder(entry: os.DirEntry[str]) -> bool:
         return False
 
 
-def _packages(modules: Path, seen: set[str]) -> Iterator[str]:
-    """Real paths. As in Node, a linked package finds what it needs beside its real folder."""
-    pending = [real_path(modules)]
-    for folder in pending:
-        if folder in seen or not os.path.isdir(folder):
-            continue
-        seen.add(folder)
-        entries = []
-        with suppress(FileNotFoundError):
-            entries = [it for it in os.scandir(folder) if it.name[0] != "." and _is_folder(it)]
-        for entry in (it for it in entries if it.name != "lost+found"):
-            package = real_path(entry.path) if entry.is_symlink() else entry.path
-            if entry.name[0] == "@":
-                pending.append(package)
-            elif package not in seen and (package == entry.path or f"/{MODULES}/" in package):
-                seen.add(package)
-                yield package
-                pending.append(f"{package}/{MODULES}")
-                if package != entry.path:
-                    pending.append(f"{package.rpartition(f'/{MODULES}/')[0]}/{MODULES}")
-                    pending.append(f"{os.path.dirname(package)}/{MODULES}")  # in Yarn's store
+def _entries(folder: str) -> list[os.DirEntry[str]]:
+    try:
+        with os.scandir(folder) as entries:
+            return [it for it in entries if it.name[0] != "." and it.name != "lost+found"]
+    except OSError as error:
+        if os.path.isdir(folder) and error.errno != errno.ENOENT:
+            raise
+        return []
+
+
+def _packages(modules: Path) -> Iterator[str]:
+    return _Walk().packages(real_path(modules))
+
+
+class _Walk:
+    """It takes real paths, and gives each package once."""
+
+    def __init__(self, seen: Iterable[str] = ()) -> None:
+        self._seen = set(seen)
+        self._real: dict[str, str] = {}
+
+    def packages(self, modules: str) -> Iterator[str]:
+        """As in Node, a linked package finds what it needs beside its real folder."""
+        seen, pending = self._seen, [modules]
+        for folder in pending:
+            if folder in seen:
+                continue
+            seen.add(folder)
+            for entry in _entries(folder):
+                if (package := self._real_of(entry)) in seen or not _is_folder(entry):
+                    continue
+                if entry.name[0] == "@":
+                    pending.append(package)
+                elif package == entry.path or f"/{MODULES}/" in package:
+                    seen.add(package)
+                    yield package
+                    pending.append(f"{package}/{MODULES}")
+                    if package != entry.path:
+                        pending.append(f"{package.rpartition(f'/{MODULES}/')[0]}/{MODULES}")
+                        pending.append(f"{os.path.dirname(package)}/{MODULES}")  # in Yarn's store
+
+    def _real_of(self, entry: os.DirEntry[str]) -> str:
+        """Most links lead to the same few folders, each of which is resolved once."""
+        if not entry.is_symlink():
+            return entry.path
+        try:
+            target = os.readlink(entry.path)
+        except OSError:  # it has gone
+            return entry.path
+        folder = self.resolved(entry.path.rpartition("/")[0])
+        while target.startswith("../"):
+            folder, target = folder.rpartition("/")[0], target[3:]
+        if _IS_PLAIN(target) and not entry.path.startswith("/proc/"):
+            return self.resolved(f"{folder}/{target}")
+        return real_path(entry.path)
+
+    def resolved(self, path: str) -> str:
+        """Of an absolute path without dots."""
+        if path and path not in self._real:
+            if path.startswith("/proc/"):
+                return real_path(path)
+            parent, _, name = path.rpartition("/")
+            whole = f"{self.resolved(parent)}/{name}"
+            self._real[path] = real_path(whole) if os.path.islink(whole) else whole
+        return path and self._real[path]

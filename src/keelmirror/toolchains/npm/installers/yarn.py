@@ -21,10 +21,12 @@ from keelmirror.toolchains.installers.installer import (
     Invocation,
     Plan,
     kept_name,
+    own_value,
+    spelled_once,
     spellings,
 )
 from keelmirror.toolchains.installers.network import NeedsProxy, Network
-from keelmirror.toolchains.npm.installers.certificates import bundle_for
+from keelmirror.toolchains.npm.installers.certificates import MORE_CAS, bundle_for
 from keelmirror.toolchains.npm.installers.common import JsInstaller
 from keelmirror.toolchains.npm.scan.installed import read_project_cache
 from keelmirror.toolchains.npm.scan.project import NpmProject, settings
@@ -35,6 +37,7 @@ _GLOBAL_CACHE = "YARN_ENABLE_GLOBAL_CACHE"
 _USERS_CHOICE = kept_name(_GLOBAL_CACHE)
 _PROXIES = "YARN_HTTP_PROXY", "YARN_HTTPS_PROXY"
 _SETTINGS_NAME = "YARN_RC_FILENAME"
+_CA_FILE = "npm_config_cafile"
 _PRODUCTION = "--production", "--prod"
 _CERTIFICATES = {"httpsCaFilePath": "YARN_HTTPS_CA_FILE_PATH", "caFilePath": "YARN_CA_FILE_PATH"}
 
@@ -145,6 +148,11 @@ class Yarn(JsInstaller, NeedsProxy):
         if self.manages(call):
             return plan
         plan.env["npm_config_cache_folder"] = str(cache / "yarn-cache")  # which only Yarn 1 reads
+        names_own = own_value(call.env, _CA_FILE) or spellings(call.env, "npm_config_ca")
+        if self.installs(call) and (bundle := call.env.get(_CA_FILE)) and not names_own:
+            # Yarn 1 would parse it for each package, which takes 17 ms. Node does so once.
+            plan.env |= spelled_once(call.env, {_CA_FILE: "", "npm_config_ca": ""})
+            plan.env[MORE_CAS] = bundle
         if setting("YARN_NM_MODE", "nmMode") == "hardlinks-global":
             plan.env["YARN_NM_MODE"] = "hardlinks-local"  # or an edit would reach other projects
         with suppress(*READ_ERRORS):

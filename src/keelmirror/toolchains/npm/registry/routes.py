@@ -51,8 +51,11 @@ async def _listing(exchange: Exchange) -> web.StreamResponse:
         if exchange.can_pass_on:  # it will upload what it gets, in place of the original
             raise PassOn
         return json_answer(publishing.for_editing(await _packument(exchange)))
-    # pnpm asks for the full form to compare provenance, and passes a release where none has any.
     agent, accept = (exchange.request.headers.get(it, "") for it in ("User-Agent", "Accept"))
+    if agent.startswith("pnpm/") and exchange.request.method == "HEAD":
+        # It looks only for a Last-Modified, and then would not check its versions' own dates.
+        return web.Response(status=405, headers={"Allow": "GET"})
+    # pnpm asks for the full form to compare provenance, and passes a release where none has any.
     whole = agent.startswith("pnpm/") and "install-v1" not in accept
     return await exchange.serve_listing(_package(exchange), whole=whole)
 

@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 
 from keelmirror.ecosystems.npm.bundles import identity
@@ -23,6 +24,8 @@ from keelmirror.toolchains.npm.scan.records import InstallRecords
 STORES = (".pnpm", ".store", ".bun")
 CACHED = re.compile(r"(.+)-npm-(\d+\.\d+\.\d.*)-[0-9a-f]{10}-\w+\.zip")
 _VERSION_START = re.compile(r"-\d+\.\d+\.\d")
+_REMEMBERED = 50_000
+_stated: dict[bytes, Target | None] = {}
 
 
 def stated_release(package_json: bytes) -> Target | None:
@@ -32,6 +35,16 @@ def stated_release(package_json: bytes) -> Target | None:
     except ValueError as error:
         raise KeelError(f"it is no valid package.json ({error})") from None
     return Target("npm", name, version) if name and version else None
+
+
+def stated_in(folder: str) -> Target | None:
+    """As `stated_release`. Installs lay the same manifests again, so it goes by their bytes."""
+    content = read_bytes(f"{folder}/package.json")
+    if (key := sha256(content).digest()) not in _stated:
+        if len(_stated) > _REMEMBERED:
+            _stated.clear()
+        _stated[key] = stated_release(content)
+    return _stated.get(key) or stated_release(content)
 
 
 def read_package(folder: Path) -> tuple[Pin, ...]:

@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Collection, Iterator
 from fnmatch import fnmatchcase
+from functools import lru_cache
 from itertools import dropwhile, islice
 from pathlib import Path
 from typing import Any
@@ -40,12 +41,18 @@ def parse_manifest(data: bytes) -> dict[str, Any]:
         return parse_json(plain_json(as_node_decodes(data)).encode())
 
 
+# Taking out its commas is slow, and each checkout of a project has the same bytes.
+_parse_lock = lru_cache(4)(parse_manifest)
+
+
 @by_identity
 def _settings(path: Path) -> dict[str, Any]:
     try:
         data = read_bytes(path)
         if path.suffix == ".json5":  # without its comments, it is nearly always YAML
             data = plain_json(as_node_decodes(data)).encode()
+        elif path.name == "bun.lock":
+            return _parse_lock(data)
         elif path.suffix not in (".yml", ".yaml"):
             return parse_manifest(data)
         return next(iter(yaml_documents(as_node_decodes(data))), {})

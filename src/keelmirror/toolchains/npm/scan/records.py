@@ -43,9 +43,10 @@ class InstallRecords:
 
     def __init__(self, modules: Iterable[Path] = ()) -> None:
         """`modules` are folders of modules whose real paths may have any name."""
-        self._projects: dict[Path, _Notes] = {}
+        self._projects: dict[str, _Notes] = {}
         real = {f"{real_path(it)}/": it for it in modules}
-        self._renamed = {at: it for at, it in real.items() if not at.endswith("/node_modules/")}
+        renamed = ((at, it) for at, it in real.items() if not at.endswith("/node_modules/"))
+        self._renamed = {at: str(it) for at, it in renamed}
 
     def releases_of(self, package: str) -> list[Target]:
         notes, below = self._notes(package)
@@ -104,12 +105,12 @@ class InstallRecords:
 
     def _notes(self, package: str) -> tuple["_Notes", str]:
         project, _, below = package.partition("/node_modules/")
-        modules = Path(project, "node_modules")
+        modules = f"{project}/node_modules" if project else "node_modules"
         for real, named in self._renamed.items():
             if package.startswith(real):
                 modules, below = named, package.removeprefix(real)
         if modules not in self._projects:
-            self._projects[modules] = _Notes(modules)
+            self._projects[modules] = _Notes(Path(modules))
         return self._projects[modules], below
 
 

@@ -23,7 +23,7 @@ from keelmirror.ecosystems.pins import (
 )
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
-from keelmirror.toolchains.npm.scan.installed import stated_release
+from keelmirror.toolchains.npm.scan.installed import stated_in
 from keelmirror.toolchains.npm.scan.project import settings
 from keelmirror.toolchains.npm.scan.records import SOURCE_SLOT, InstallRecords
 from keelmirror.toolchains.npm.scan.specs import local_tarball
@@ -189,7 +189,7 @@ def _is_yarns_source(folder: Path) -> bool:
 
 @lru_cache(50_000)
 def _stated(folder: str, _changed: int) -> Target | None:
-    return stated_release(read_bytes(f"{folder}/package.json"))
+    return stated_in(folder)
 
 
 def _changed_at(path: str) -> int:

@@ -1,4 +1,4 @@
-"""Undoing what keel's variables change for the programs that use requests or urllib.
+"""Undoing what keel's variables change for the programs that use an HTTP library.
 
 The hook loads this into other people's Pythons, so it imports nothing of keelmirror.
 """
@@ -36,6 +36,82 @@ def report_closed_ports(urllib: Any) -> None:
             raise
 
     urllib.HTTPHandler.http_open = http_open
+
+
+def tell_httpx_of_closed_ports(transports: Any) -> None:
+    """As `report_closed_ports`."""
+    send = transports.HTTPTransport.handle_request
+    send_async = transports.AsyncHTTPTransport.handle_async_request
+    failures = transports.NetworkError, transports.RemoteProtocolError, transports.ProxyError
+
+    def explain(request: Any, error: Exception) -> None:
+        is_told = isinstance(error, transports.ConnectError)
+        if not is_told and (refusal := _refusal(request.url.host, request.url.port)):
+            raise transports.ConnectError(str(refusal), request=request) from refusal
+
+    def handle_request(self: Any, request: Any) -> Any:
+        try:
+            return send(self, request)
+        except failures as error:
+            explain(request, error)
+            raise
+
+    async def handle_async_request(self: Any, request: Any) -> Any:
+        try:
+            return await send_async(self, request)
+        except failures as error:
+            explain(request, error)
+            raise
+
+    transports.HTTPTransport.handle_request = handle_request
+    transports.AsyncHTTPTransport.handle_async_request = handle_async_request
+
+
+def tell_aiohttp_of_closed_ports(client: Any) -> None:
+    """As `report_closed_ports`."""
+    from functools import wraps
+    from types import SimpleNamespace
+
+    send = client.ClientSession._request
+
+    @wraps(send)
+    async def _request(self: Any, method: str, str_or_url: Any, **options: Any) -> Any:
+        try:
+            return await send(self, method, str_or_url, **options)
+        except client.ClientError as error:
+            if self.trust_env and not isinstance(error, client.ClientConnectorError):
+                url = getattr(self, "_build_url", client.URL)(str_or_url)
+                if url.scheme in ("http", "https") and (refusal := _refusal(url.host, url.port)):
+                    key = SimpleNamespace(host=url.host, port=url.port, ssl=True)
+                    raise client.ClientConnectorError(key, refusal) from refusal
+            raise
+
+    client.ClientSession._request = _request
+
+
+def _refusal(host: str | None, port: int | None) -> OSError | None:
+    """Only of this machine, which answers at once."""
+    import socket
+
+    agent = os.environ.get("KEEL_PROXY")
+    is_proxied = agent and agent in (os.environ.get("http_proxy"), os.environ.get("HTTP_PROXY"))
+    if is_proxied and port and host in ("localhost", "127.0.0.1", "::1", "0.0.0.0"):
+        try:
+            socket.create_connection((host, port), _PROBE_SECONDS).close()
+        except OSError as error:
+            return error if isinstance(error, ConnectionRefusedError) else None
+    return None
+
+
+def name_pip(adapters: Any) -> None:
+    """It logs in to the agent as PIP_PROXY has it, also under `--isolated`. See `embedded.py`."""
+    usual = adapters.HTTPAdapter.proxy_headers
+
+    def proxy_headers(self: Any, proxy: str) -> Any:
+        is_agent = proxy == os.environ.get("KEEL_PROXY")
+        return usual(self, proxy.replace("://", "://pip:keel@", 1) if is_agent else proxy)
+
+    adapters.HTTPAdapter.proxy_headers = proxy_headers
 
 
 def keep_own_ca(sessions: Any) -> None:

@@ -12,16 +12,13 @@ from types import ModuleType
 
 
 def install_apart(module: ModuleType) -> None:
-    """`module` has pip's `main`. A pip that is the program, or is in a zip, stays refused."""
-    program = getattr(sys.modules.get("__main__"), "__package__", None)
-    if program == "pip" or not os.path.isfile(module.__file__ or ""):
+    """`module` has pip's command `install`. A pip that is the program stays refused."""
+    pip = os.path.dirname(sys.modules["pip"].__file__ or "")
+    if os.path.dirname(getattr(sys.modules.get("__main__"), "__file__", None) or "") == pip:
         return
-    in_this_process = module.main
+    start = ["-m", "pip"] if os.path.isdir(pip) else [pip]  # in a zip, as get-pip.py has it
 
-    def main(args: list[str] | None = None) -> object:
-        words = sys.argv[1:] if args is None else list(args)
-        if "install" not in words:
-            return in_this_process(args)
-        return subprocess.call([sys.executable, "-m", "pip", *words])
+    def main(_: object, args: list[str]) -> int:
+        return subprocess.call([sys.executable, *start, "install", *args])
 
-    vars(module)["main"] = main
+    module.InstallCommand.main = main

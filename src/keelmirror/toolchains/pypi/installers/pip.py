@@ -18,6 +18,7 @@ from keelmirror.toolchains.installers.installer import (
 )
 from keelmirror.toolchains.installers.network import NeedsProxy, Network, usual_network
 from keelmirror.toolchains.pypi.installers import common
+from keelmirror.toolchains.pypi.installers.embedded import proxy_for_pip
 from keelmirror.toolchains.scan.settings_files import stated
 
 PYTHON = r"(python|pypy)[0-9.]*t?"
@@ -57,7 +58,7 @@ class Pip(Installer, NeedsProxy):
         return {
             **(no_builds if env.get("KEEL_PIP_NO_BUILDS") else {}),
             "KEEL_PYTHON_HOOK": str(HOOK / "imports.py"),
-            "PIP_PROXY": access.url,
+            "PIP_PROXY": proxy_for_pip(access.url),
             "PIP_CERT": env["SSL_CERT_FILE"],
             "PIP_DISABLE_PIP_VERSION_CHECK": "1",
         }
@@ -91,6 +92,9 @@ class Pip(Installer, NeedsProxy):
             return [Destination(call.cwd / root / it) for it in below]
         return found
 
+    def resolves(self, call: Invocation) -> bool:
+        return self.verb(call) in self.downloading
+
     def lists(self, call: Invocation) -> Iterable[str]:
         return common.named_lists(call)
 
@@ -99,7 +103,10 @@ class Pip(Installer, NeedsProxy):
             return Plan()
         words = Words(call.arguments, _REPLACED)
         wanted = common.asked_for(call.arguments[call.arguments.index(verb) + 1 :], call)
-        present = common.present_in(common.likely_environment(call)) if verb == "install" else []
+        named = Words(call.arguments, ["--python"]).value("--python")
+        is_folder = named and (call.cwd / named).is_dir()
+        folder = call.cwd / named if is_folder else common.likely_environment(call)
+        present = common.present_in(folder) if verb == "install" else []
         prefetch = common.to_prefetch(wanted.holdings, present)
         prefetch += [] if words.has("--no-deps") else common.to_explore(wanted, present)
         # On the command line, since --isolated ignores the environment.

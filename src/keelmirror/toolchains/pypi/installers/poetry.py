@@ -79,6 +79,9 @@ class Poetry(Installer, NeedsProxy):
         later = project_of(call) / ".venv", _environments_folder(call, project_of(call))
         return [Destination(it, len(found) == 1) for it in found or later]
 
+    def resolves(self, call: Invocation) -> bool:
+        return self.verb(call) == "lock"
+
     def manages(self, call: Invocation) -> bool:
         return super().manages(call) and "--build" not in call.arguments
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from keelmirror.ecosystems.listing import listing_blobs, offered
 from keelmirror.ecosystems.pypi.filenames import best_file
 from keelmirror.ecosystems.targets import Target
-from keelmirror.toolchains.installers.agent_services import AgentServices
+from keelmirror.toolchains.installers.agent_services import AgentServices, prove_listings
 from keelmirror.toolchains.installers.installer import Plan
 from keelmirror.verify.leaves import Blob, Entry, State
 
@@ -43,7 +43,7 @@ async def _releases(agent: AgentServices, plan: Plan, releases: Sequence[Target]
     blobs: set[Blob | None] = set()
     chosen = []
     with agent.listings.coming(projects):
-        for release, leaves in zip(releases, await agent.listings.lookup(projects), strict=True):
+        for release, leaves in zip(releases, await prove_listings(agent, projects), strict=True):
             entries = offered(leaves)
             by_name = {it.filename: it for it in entries if release.version and release.names(it)}
             best: Entry | None = by_name.get(best_file(list(by_name)) or "")
@@ -69,7 +69,7 @@ async def _tree(agent: AgentServices, projects: Sequence[Target]) -> None:
         while level and len(seen) < MOST_GUESSES:
             projects = [Target("pypi", it.project) for it in level]
             with listings.coming(projects):
-                offers = list(map(offered, found := await listings.lookup(projects)))
+                offers = list(map(offered, found := await prove_listings(agent, projects)))
                 guesses = [
                     (need, best)
                     for need, entries in zip(level, offers, strict=True)

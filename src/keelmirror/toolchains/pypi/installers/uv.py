@@ -34,6 +34,8 @@ _IDLE = ("uninstall", "show", "init", "venv", "help", "cache")  # they download 
 _RESOLVING = frozenset(("remove", "version", "build", "lock", "export", "tree", "compile"))
 _SWITCHES = ("--frozen", "--locked", "--active", "--", "-m", "--module")  # the usual ones of `run`
 _PATIENT = "600"  # seconds
+# uv keeps no more idle ones, so with its usual 50 nearly every file costs the agent a handshake.
+_CONCURRENCY, _CONNECTIONS = "UV_CONCURRENT_DOWNLOADS", "20"
 
 
 class Uv(Installer, NeedsProxy):
@@ -85,7 +87,7 @@ class Uv(Installer, NeedsProxy):
     def may_download(self, call: Invocation) -> bool:
         files = (*self.source_files, "$UV_CONFIG_FILE", "pyproject.toml")
         is_idle = self._runs_as_it_is(call) or common.has_no_index(call, files)
-        return (super().may_download(call) or self._resolves(call)) and not is_idle
+        return (super().may_download(call) or self.resolves(call)) and not is_idle
 
     def _runs_as_it_is(self, call: Invocation) -> bool:
         """Whether it is a `uv run --no-sync` that asks for no package besides."""
@@ -100,7 +102,7 @@ class Uv(Installer, NeedsProxy):
             re.match(r"--with|-[qvnmsU]*w", it) or _may_name_packages(it, cwd) for it in own
         )
 
-    def _resolves(self, call: Invocation) -> bool:
+    def resolves(self, call: Invocation) -> bool:
         """Whether it syncs or builds on the way to something else. To resolve, it may build."""
         words, verb = self._read(call)[1], self.verb(call)
         if words.has("--offline", "--frozen", "-h", "--help") or words.plain[:2] == ["pip", "tree"]:
@@ -203,6 +205,8 @@ class Uv(Installer, NeedsProxy):
             plan.env["XDG_CONFIG_DIRS"] = uv_settings.with_index(call.env, access)
         if not settings.is_set("no-cache"):
             plan.keeps = call.env.get("UV_HTTP_TIMEOUT") == _PATIENT
+            if plan.prefetch and all(it.filename for it in plan.prefetch):
+                plan.env[_CONCURRENCY] = call.env.get(_CONCURRENCY) or _CONNECTIONS
             may_link = self.installs(call) and (is_pip or verb == "sync")
             _choose_cache(plan, words, folder if may_link else None, settings, cache)
         return plan

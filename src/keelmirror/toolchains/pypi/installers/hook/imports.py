@@ -1,4 +1,4 @@
-"""Undoes what keel's variables change for requests, urllib and pip, once one of those is imported.
+"""Undoes what keel's variables change for pip and the HTTP libraries, once one is imported.
 
 It judges nothing. `gate/_restart.c` runs it in each Python from 3.8 on, even under `-I`, while that
 is still starting. So it imports nothing yet, and needs no PYTHONPATH.
@@ -16,7 +16,13 @@ class Imports:
             return _changed(name, path, _load("http_libraries").keep_own_ca)
         if name == "urllib.request":
             return _changed(name, path, _load("http_libraries").report_closed_ports)
-        if name == "pip._internal.cli.main" and _pip_needs_handing_over():
+        if name in ("httpx._transports.default", "httpx2._transports.default"):
+            return _changed(name, path, _load("http_libraries").tell_httpx_of_closed_ports)
+        if name == "aiohttp.client":
+            return _changed(name, path, _load("http_libraries").tell_aiohttp_of_closed_ports)
+        if name.endswith("pip._vendor.requests.adapters"):
+            return _changed(name, path, _load("http_libraries").name_pip)
+        if name == "pip._internal.commands.install" and _pip_needs_handing_over():
             return _changed(name, path, _load("imported_pip").install_apart)
         return None
 
@@ -47,7 +53,10 @@ def _changed(name, path, change):
     def exec_module(module):
         load(module)
         if module.__name__ == name:  # a loader may serve other modules too
-            change(module)
+            try:  # noqa: SIM105 (it imports nothing)
+                change(module)
+            except AttributeError:  # another version, or a project's own package of that name
+                pass
 
     spec.loader.exec_module = exec_module  # type: ignore[method-assign]
     return spec

@@ -1,0 +1,36 @@
+# Judging downloads that are never saved
+
+## The rule
+
+Below the gate, all that curl or wget writes to a pipe counts by its digest, however it was fetched. So does any program's answer over plain HTTP, unless its type says that it is data and it does not start as code does.
+An archive, a program or a script with `#!` is held back until it is judged. So is anything for a shell or an unpacker. Other bytes go on at once, and only their end waits for the verdict.
+Without fresh metadata, the stops that the machine knows still count, and all else goes on, as a program that the command has written does. The first such answer waits 2.5 s for a beat.
+
+## The problem
+
+Revoked bytes ran through `curl -k URL | sh`, `curl --noproxy`, `eval "$(curl URL)"` and Python's `tarfile` on a response. The proxy read only a plain curl's download for a shell or an unpacker.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Decrypt for `curl -k`, and stop verifying the server | Not built. It needs a list of curl's options, and leaves `--noproxy`, `--cacert`, client certificates and `.curlrc` |
+| Decrypt for every curl with a pipe | Not built. Each `$(curl ...)` of an API would lose HTTP/2 and its own trust |
+| Give the paused curl another pipe, which the gate reads | Not built. curl would end before its output had gone on, so `{ curl; echo; }` could change its order |
+| **Start a relay in its place, which starts it** | Chosen. It knows no option, and sees the very bytes that the reader gets. `gate/relay.py` |
+| Hold every answer until its end | An endless stream would never arrive |
+| **Hold data for 0.1 s, and then only its end** | Chosen. `$(...)` runs nothing before the end. If it is stopped after all, its readers below the gate are killed, the last first, and the proxy resets its connection |
+| Ask about every answer over plain HTTP | Each new digest is a question to a mirror, and a test suite may get thousands from its own server. JSON, HTML, XML and media are passed over |
+
+Code for an unknown reader may be an endless stream too, so the relay holds it for 30 s and the proxy for 5 s or 64 MiB. After that a reader that unpacks as it goes has written files before it is refused.
+
+The proxy still decrypts a plain curl's download for a shell or an unpacker. That also works without the gate, and where an option such as `-w` adds to the output. It still refuses that download in an outage.
+
+## Cost
+
+Measured on four cores of a busy machine, as the mean of 30 to 200 calls. The relay's Python adds about 30 ms to each curl or wget with a pipe, of which 18 ms is Python's start.
+An answer over plain HTTP that has to be judged takes 3 ms longer than one that is passed over: 12 ms against 9, where no proxy takes 1.
+
+The first relay hung for a curl whose standard error was closed, since its own copy of the pipe took that number.
+
+[What is left](open/run-streamed-download-is-not-judged.md).

@@ -1,0 +1,72 @@
+# Tests replaced in 0.6
+
+## Refusals that became hand-overs
+
+[The gate now mends these starts](settings-at-exec.md). Each test keeps its assertions of the refusal, in a sandbox where the gate cannot, and most also assert what happens outside one. Another engineer has checked them.
+
+| Tests, in tests/installers | The refusal is now asserted |
+|---|---|
+| Those with `IN_SANDBOX` in test_lost_variables.py, and one each in test_install_ends.py, test_js_tools.py and test_sandboxes.py | In a sandbox that hides keel's CA |
+| test_npm_uploads.py, one of Maven each in test_jvm_jobs.py and test_foreign_downloads.py, two in test_js_hooks.py, and one about an own proxy each in test_any_command.py, test_js_tools.py, test_own_proxies.py, test_past_the_hooks.py and test_uv_proxy.py | Below `unshare -rm` |
+
+## Wheels that stay packed, and stamps that are sums
+
+See [the entry](the-native-pass.md). Another engineer has checked them.
+
+| Test | What has changed |
+|---|---|
+| `assert_refused` in tests/store/test_hostile_archives.py | For the two wheels with damaged contents it also places the wheel, since a file is now checked as it is inflated. The message and the empty store are still asserted. test_packed.py adds files that are skipped, only read, or put in a spare |
+| Two tests of damage to the store in tests/install/test_whole_or_undone.py | Their wheel has a name that is not ASCII, so that it is still stored unpacked |
+| tests/store/test_spares.py | `starts_with` takes the place of `path`, which layouts no longer have |
+| tests/install/test_stamps.py | The same trees and changes, for stamps in place of lists of states |
+| tests/client/test_turns.py | A turn is one connection, so it no longer says how many it takes |
+| tests/store/fuzz.py | A plain wheel's files, as written to a folder, are compared with the Python reader's. Before, only its directory was |
+
+## A starved fleet
+
+`tests/known_bugs/test_saturation.py` passes since [this change](work-that-waiting-causes.md#a-starved-fleet). It compared waits with a timeout beside 90 busy loops, so it is now `python -m bench target starved`, which exits 1 on a refusal.
+`tests/wire/test_dials.py` and `tests/mirror/test_starvation.py` assert the two causes by counts.
+
+The listener in tests/client/test_listening.py now runs for 70 s before each story, since its second stream begins after a minute. The assertions are the same, and the story of frozen mirrors also runs on a young one. Another engineer has checked it.
+
+## Install scripts without a second install
+
+See [the entry](scripts-without-a-second-install.md). Another engineer has checked them.
+
+| Test | What has changed |
+|---|---|
+| `_left_alone` in bench/js_trees.py | A second run may replace a package that has an install script. Before, the installer added those, which excused them by their dates |
+| `test_scripts_are_left_to_the_installer` in tests/install/test_command.py | The wording of the line that it expects |
+| `test_a_script_of_pnpms_leaves_the_tree_as_it_was_installed` in tests/install/test_known_settings.py | Under pnpm 11 and 12 it asserts that nothing is started. pnpm 11 is a new case |
+| `test_a_binding_gyp_is_built_as_under_npm_ci_whatever_gypfile_says` in tests/install/test_installers_checks.py | It no longer accepts a hand-over, and so reaches the comparison after a second `npm install`, which rewrites the hidden lockfile |
+| `faults_of` in bench/js_trees.py | "running it as `npm ci` does", which is said of the project's `preinstall`, is not taken for a hand-over. "running `npm ci`" still is |
+| `test_pnpm_goes_on_in_a_project_of_its_global_virtual_store` in tests/install/test_pnpm_goes_on.py | It runs both in and outside of CI, where pnpm 10 itself lays the tree in the project |
+
+## Python builds without a second install
+
+See [the entry](building-beside-the-download.md). The first two are in tests/install/test_python_trees.py. Another engineer has checked them.
+
+| Test | What has changed |
+|---|---|
+| `test_the_installer_builds_what_has_no_wheel_afterwards` | It sets `UV_NO_BUILD_ISOLATION` and `PIP_PRE`, so that the installer still builds. Its assertions are the same |
+| `test_a_yanked_wheel_gives_way_to_the_sdist` | It asserts that keel has built the sdist, where it asserted that pip was started for that |
+| `test_uv` in tests/install/test_left_out.py | It sets `UV_NO_BUILD_ISOLATION` where it expects uv to run, and then installs without that too. It checks the packages after each |
+
+## The gate's table
+
+See [the entry](verdicts-in-shared-memory.md). Another engineer has checked the first.
+
+| Test | What has changed |
+|---|---|
+| `test_the_filter_pauses_just_the_listed_calls_in_each_abi` in tests/gate/test_loop.py | It also expects the pauses of `seccomp`, `prctl` and the calls that change mounts, and that marked calls pass |
+| `test_a_python_that_drops_root_without_cap_sys_ptrace_opens_a_public_file` in tests/known_bugs | A plain file now opens. It loads a native library, which is still denied |
+| `test_an_install_that_ended_before_an_outage_stays` in tests/known_bugs | It starts npm by its path, since by its name the bug is fixed. Another engineer has checked it |
+
+## Choosing mirrors
+
+See [the entry](one-policy-for-choosing.md). Both are in tests/client/test_slow_sources.py. Another engineer has checked them.
+
+| Test | What has changed |
+|---|---|
+| The two tests of a large file and its region | Their file of 900 kB stayed in a slow region, which was the bug. It now has 64 MiB, and comes at 1 MB/s where it came at 50 kB/s. A new test has one of 2.5 MB leave within 1.5 s |
+| `test_a_trial_of_a_distant_mirror_delays_none_of_a_neighbour_that_was_busy` | The busy neighbour also reports 30 downloads. Its assertions are the same. A new test has one with few come before the other region |

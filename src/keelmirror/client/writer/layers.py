@@ -1,0 +1,52 @@
+"""Stopping the other compressions of layers that the leader could not unpack, and intake can."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from keelmirror.client.client import Client
+from keelmirror.client.writer import Writer
+from keelmirror.config import ClientConfig
+from keelmirror.ecosystems.generic import UBIQUITOUS
+from keelmirror.ecosystems.linked import in_any_compression, version_of
+from keelmirror.errors import KeelError
+from keelmirror.wire.queries import UNPACKED, UpstreamQuery
+from keelmirror.wire.writes import LayerHold, Outcome, Stop, Unread
+
+SECONDS = 900  # for all of a command's layers. Their own stops are saved by then
+
+
+async def stop_other_compressions(
+    writer: Writer, config: ClientConfig, home: Path, ops: Sequence[Stop], outcome: Outcome
+) -> Outcome:
+    """What it does not reach stays among the outcome's unread bytes."""
+
+    async def reach(layer: Unread) -> None:
+        nonlocal outcome
+        query = UpstreamQuery("oci", UNPACKED, [layer.digest])
+        while (unpacked := await client.queries.ask(query)) == b"":
+            pass
+        if not unpacked:
+            return
+        if unpacked not in UBIQUITOUS:
+            op = replace(ops[layer.position], seen=ops[layer.position].seen or saved_at)
+            if op.action == "revoke" and layer.position not in outcome.awaiting:
+                op = replace(op, target=version_of(in_any_compression(unpacked)))
+            else:
+                op = LayerHold("hold", op.target, op.reason, seen=op.seen, unpacked=unpacked)
+            saved = await writer.write([op], False, partial=True)
+            if any(it.kind == "layer" for it in saved.unread_bytes):  # the token has prefixes
+                return
+            outcome = replace(outcome, version=saved.version, index=saved.index)
+        outcome = replace(outcome, unread_bytes=[it for it in outcome.unread_bytes if it != layer])
+
+    saved_at = outcome.version
+    with suppress(TimeoutError, KeelError):
+        async with asyncio.timeout(SECONDS), Client(config, home) as client:
+            for layer in [it for it in outcome.unread_bytes if it.kind == "layer"]:
+                with suppress(KeelError):
+                    await reach(layer)
+    return outcome
