@@ -95,13 +95,16 @@ static void end_as(int status) {
     _exit(128 + WTERMSIG(status));
 }
 
-/* It passes signals on, follows the shell's folder, which terminals show, and ends as the shell has. */
-static void stand_in_for(pid_t shell, int gate) {
+/* It passes signals on, follows the shell's folder, which terminals show, and ends as the shell has.
+ * The shell waits until `hold` is closed: without a witness, a signal to its group would come twice. */
+static void stand_in_for(pid_t shell, int gate, int hold) {
     char folder[32];
     sigset_t passed;
     snprintf(folder, sizeof folder, "/proc/%d/cwd", shell);
-    dup2(gate, 3), close_from(4), gate = 3;
+    hold = fcntl(hold, F_DUPFD, 5);
+    dup2(gate, 3), dup2(hold, 4), close_from(5), gate = 3, hold = 4;
     int witness = start_witness(), status;
+    close(hold);
     sigfillset(&passed);
     sigdelset(&passed, SIGTSTP), sigdelset(&passed, SIGTTIN), sigdelset(&passed, SIGTTOU);
     sigprocmask(SIG_SETMASK, &passed, NULL);
@@ -123,25 +126,28 @@ static void stand_in_for(pid_t shell, int gate) {
 
 /* On success it returns only in the fork. */
 static bool join_in_fork(int line[2]) {
-    int report[2];
+    int report[2], hold[2];
     if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, report)) return close(line[1]), false;
+    if (pipe(hold)) return close(line[1]), close(report[0]), close(report[1]), false;
     pid_t gate = fork(), shell;
     if (!gate) {
-        close(report[0]);
+        close(report[0]), close(hold[1]);
         if ((shell = fork()) < 0) _exit(1);
         if (shell) become_gate(line[1], report[1], shell);
         close(line[1]);
         shell = install_filter(line[0]) ? getpid() : 0;
         send(report[1], &shell, sizeof shell, MSG_NOSIGNAL), close(report[1]);
         if (!shell) _exit(1);
+        if (read(hold[0], &(char){0}, 1)) {}
+        close(hold[0]);
         if (&mypid) mypid = shell;
         return true;
     }
-    close(line[1]), close(report[1]);
+    close(line[1]), close(report[1]), close(hold[0]);
     if (recv(report[0], &shell, sizeof shell, MSG_WAITALL) == sizeof shell && shell)
-        stand_in_for(shell, report[0]);
+        stand_in_for(shell, report[0], hold[1]);
     if (gate > 0) kill(gate, SIGKILL), waitpid(gate, NULL, 0);
-    close(report[0]);
+    close(report[0]), close(hold[1]);
     return false;
 }
 
