@@ -586,3 +586,29 @@ def test_a_layer_that_nobody_has_fetched_stops_in_another_compression(agent, the
         agent.cluster.keel("release", part.digest)
         agent.catch_up()
         assert ours.served(copy)
+
+
+def test_other_compressions_of_an_unfetched_layer_follow_the_second_person(
+    hub, theirs, make_cluster
+):
+    cluster = make_cluster(upstream=[f"oci:plain.example:5000={hub.registry.url}"])
+    ours = Repository(agent := RunningAgent(cluster), f"plain.example:5000/{theirs.name}")
+    issue_token(cluster, "ben", "--scope", "revoke")
+    cluster.keel("admin", "second-person", "1", "--dir", cluster.folder)
+    parts = [layer(), layer()]
+    originals = [theirs.push(image(it)) for it in parts]
+    copies = [theirs.push(recompressed(it)) for it in originals]
+    assert all(map(ours.served, originals))
+
+    # The first takes the day's only revocation, so that its other compressions must wait.
+    for part, copy in zip(parts, copies, strict=True):
+        said = cluster.keel("revoke", part.digest, "-y", "--reason=mines coins", "--json")
+        assert json.loads(said.stdout)["awaiting"] == [part.digest]
+        agent.catch_up()
+        assert "second person" in ours.refusal(copy.path)
+
+    agent.revoke(parts[0].digest, config=cluster.base / "ben.toml")
+    assert "revoked" in (why := ours.refusal(copies[0].path)) and "second person" not in why
+    cluster.keel("release", parts[1].digest)
+    agent.catch_up()
+    assert ours.served(copies[1])

@@ -40,7 +40,8 @@ async def stop_other_compressions(
             saved = await writer.write([op], False, partial=True)
             if any(it.kind == "layer" for it in saved.unread_bytes):  # the token has prefixes
                 return
-            outcome = replace(outcome, version=saved.version, index=saved.index)
+            awaiting = sorted({*outcome.awaiting, *[layer.position] * bool(saved.awaiting)})
+            outcome = replace(outcome, version=saved.version, index=saved.index, awaiting=awaiting)
         outcome = replace(outcome, unread_bytes=[it for it in outcome.unread_bytes if it != layer])
 
     saved_at = outcome.version
