@@ -493,7 +493,9 @@ def _read_client_config(path: Path, env: Mapping[str, str]) -> ClientConfig:
         return config
     from keelmirror.wire.identity import Identity
 
-    return msgspec.structs.replace(config, token=Identity.of(config.audiences, env).as_token())
+    login = login_path(msgspec.structs.replace(config, token=IDENTITY_SOURCE), env).absolute()
+    identity = Identity.of(config.audiences, env, str(login))
+    return msgspec.structs.replace(config, token=identity.as_token())
 
 
 @cache

@@ -104,6 +104,7 @@ class Company:
 
     def __init__(self, cluster, provider):
         self.cluster, self.provider, self.home = cluster, provider, cluster.base
+        self.config = cluster.client_file
 
     def set_rules(self, more="", rules=RULES, **options):
         (path := self.home / "rules.toml").write_text(
@@ -115,7 +116,7 @@ class Company:
 
     def _options(self):
         env = {"XDG_CONFIG_HOME": str(self.home / "config"), "BROWSER": "true"}
-        return {"home": self.home / "keel", "config": self.cluster.client_file, "env": env}
+        return {"home": self.home / "keel", "config": self.config, "env": env}
 
     def keel(self, *arguments, **options):
         return self.cluster.keel(*arguments, **self._options() | options)

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import lmdb
+import msgspec
 from aiohttp import web
 
 from keelmirror.authority.blobs.origin import OriginStore
@@ -59,12 +60,13 @@ from keelmirror.node.signed_catalog import (
 from keelmirror.signin.routes import SignInRoutes
 from keelmirror.trust import signing
 from keelmirror.trust.clock import SYSTEM
+from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
 from keelmirror.trust.tokens import TOKEN_SETTINGS
 from keelmirror.webhooks.notifier import Notifier
 from keelmirror.wire import incidents, messages, writes
 from keelmirror.wire.http import Caller
 from keelmirror.wire.joining import JOIN
-from keelmirror.wire.members import ROSTER
+from keelmirror.wire.members import OPEN_ROSTER, ROSTER
 from keelmirror.wire.messages import Pull, Status, Time, TimeAsk
 from keelmirror.wire.offers import OFFER
 from keelmirror.wire.replicas import REPLICAS
@@ -170,6 +172,7 @@ class Authority:
         replicas = partial(serve_replicas, catalog_writer, self._key)
         route("GET", REPLICAS, "read", replicas, always=True)
         route("POST", ROSTER, None, self._roster, always=True)
+        self.server.app.router.add_post(OPEN_ROSTER, self._open_roster)
         route("POST", INTRODUCE, None, self.dialback.serve_introduction, always=True)
         route("POST", CONFIRM, None, self.dialback.serve_confirmation, always=True)
         route("GET", PERMIT, "revoke", partial(serve_permit, self._key))
@@ -274,6 +277,12 @@ class Authority:
             raise web.HTTPServiceUnavailable(text="catching up")
         return await serve_roster(self.catalog_writer, self._key, request)
 
+    async def _open_roster(self, request: web.Request) -> web.Response:
+        rules = self.catalog_writer.view().setting(CLUSTER_SETTINGS, SIGN_IN_SETTING)
+        if not read_policy(rules).people:
+            return web.Response(status=404, text="people cannot sign in to this cluster")
+        return await self._roster(request)
+
     def _denying_nothing_early(self, handler: Handler) -> Handler:
         """A recovering replica gives bytes, which their digest proves, but never says "no".
 
@@ -359,6 +368,9 @@ class Authority:
 
     async def _settings(self, group: str, request: web.Request) -> web.Response:
         settings = self._sequencer().plan().view.settings(group)
+        if group == TOKEN_SETTINGS and "all" in request.query:
+            first = self.catalog_writer.config.grants
+            settings = {it: msgspec.json.encode(grant) for it, grant in first.items()} | settings
         return web.Response(body=messages.encode(settings))
 
     async def _write(self, request: web.Request) -> web.StreamResponse:

@@ -20,9 +20,10 @@ async def serve_roster(
     signed_catalog: SignedCatalog, own_key: OwnKey, request: web.Request
 ) -> web.Response:
     ask, view = await read_message(request, RosterAsk), signed_catalog.view()
+    nodes = members(signed_catalog) if GRANT in request else {}
     changed = tuple(role for role, name in LISTS.items() if view.setting(CLUSTER_SETTINGS, name))
     moves = signed_catalog.membership.moves(view)
-    roster = Roster(view.version, moves, members(signed_catalog), changed)
+    roster = Roster(view.version, moves, nodes, changed if nodes else ())
     roots = signed_catalog.roots_after(ask.keys)
     if key := own_key():
         return reply(SignedRoster(roster, roots, key.public, key.sign(roster.subject(ask.nonce))))

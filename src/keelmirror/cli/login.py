@@ -1,6 +1,5 @@
 """`keel login` and `keel logout`."""
 
-import asyncio
 import fcntl
 import os
 import threading
@@ -23,7 +22,7 @@ from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import finish, note, say
 from keelmirror.client.client import Client
 from keelmirror.client.writer.login import LoginClient
-from keelmirror.client.writer.roster import RETRY_SECONDS, current
+from keelmirror.client.writer.roster import confirmed
 from keelmirror.config import (
     ClientConfig,
     Login,
@@ -38,6 +37,7 @@ from keelmirror.config import (
 from keelmirror.disk import make_folders, replace_file
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.trust.tokens import Grant, token_id
+from keelmirror.wire.identity import is_missing
 from keelmirror.wire.incidents import utc
 
 MAX_TOKEN = 32 << 10
@@ -72,7 +72,8 @@ def login(
 ) -> None:
     """Get a short-lived token from your company's OpenID Connect provider.
 
-    Commands that write or investigate then use it. Installs never do.
+    Commands that write or investigate then use it. So do installs, if the configuration has no
+    token, as public.toml has none.
     """
     if device and identity:
         raise UsageError("--device is for a person and --identity-token for a job: choose one")
@@ -81,7 +82,12 @@ def login(
     config = load_client_config()
 
     async def sign_in(client: Client, _: Path) -> tuple[Login, Grant]:
-        replicas = await _confirmed(replace(config, authorities=await client.replicas()), timeout)
+        if is_missing(config.token) and not config.authorities:
+            raise KeelError(
+                "the configuration has no token, and names no replica to sign in at: ask for the"
+                " public.toml that `keel admin sign-in` writes once the rules have [people]"
+            )
+        replicas = await confirmed(config, await client.replicas(), timeout)
         async with aclosing(LoginClient(replicas, config.ca, timeout)) as asker:
             if identity:
                 grant = await asker.as_job(identity.read(MAX_TOKEN).strip())
@@ -153,16 +159,6 @@ def _keep_for_logout(path: Path) -> None:
                 each.unlink()
 
 
-async def _confirmed(config: ClientConfig, timeout: float) -> tuple[Peer, ...]:
-    """The replicas that may be shown a whole token."""
-    deadline = time.monotonic() + timeout
-    while not (known := await current(config, timeout)).replicas:
-        if time.monotonic() > deadline:
-            raise KeelError(f"{known.doubt}: look at `keel status`")
-        await asyncio.sleep(RETRY_SECONDS)
-    return known.replicas
-
-
 def _open(url: str) -> None:
     note("Sign in here, or use --device if this machine has no browser:", url)
     threading.Thread(target=webbrowser.open, args=[url], daemon=True).start()
@@ -182,12 +178,12 @@ def logout(timeout: float) -> None:
         except KeelError as error:
             unread.append(str(error))
 
-    confirmed: tuple[Peer, ...] = ()  # by this configuration's own sign-ins, which come first
+    known: tuple[Peer, ...] = ()  # by this configuration's own sign-ins, which come first
 
     @cache
     def present_urls() -> set[str]:
         try:
-            replicas = confirmed or run_with_client(lambda client, _: client.replicas(), timeout)
+            replicas = known or run_with_client(lambda client, _: client.replicas(), timeout)
         except KeelError as error:
             raise KeelError(
                 f"a sign-in is left, since keel cannot tell whether it is this cluster's: {error}"
@@ -198,7 +194,7 @@ def logout(timeout: float) -> None:
     for each, saved in logins.items():
         urls = [peer.url for peer in saved.authorities]
         if each in own:
-            confirmed += *saved.authorities, *uvloop.run(_sign_out(config, saved, timeout))
+            known += *saved.authorities, *uvloop.run(_sign_out(config, saved, timeout))
         elif saved.expires < time.time() - KEPT_SECONDS:
             continue
         elif present_urls().intersection(urls):
@@ -224,7 +220,7 @@ def logout(timeout: float) -> None:
 
 async def _sign_out(config: ClientConfig, saved: Login, timeout: float) -> tuple[Peer, ...]:
     """Returns the replicas, as they are now."""
-    replicas = await _confirmed(replace(config, authorities=saved.authorities), timeout)
+    replicas = await confirmed(config, saved.authorities, timeout)
     async with aclosing(LoginClient(replicas, config.ca, timeout, saved.token)) as it:
         await it.sign_out(len(saved.authorities) // 2 + 1)
     return replicas

@@ -10,11 +10,13 @@ from pathlib import Path
 
 import click
 
-from keelmirror.cli.options import FILE, Seconds, dir_option, timeout_option
-from keelmirror.cli.report import count, note, say, table
+from keelmirror.cli.options import FILE, Seconds, dir_option, json_option, timeout_option, was_given
+from keelmirror.cli.report import count, finish, note, say, table
 from keelmirror.cli.stop import confirm
 from keelmirror.cluster.deployment import Deployment
-from keelmirror.cluster.operations import Operator, operating
+from keelmirror.cluster.operations import operating
+from keelmirror.cluster.tokens import Tokens, in_force
+from keelmirror.config import ClientConfig, config_path, read_toml
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.reserving import name_start
 from keelmirror.errors import KeelError, UsageError
@@ -29,7 +31,17 @@ LIST_SECONDS = 10
 
 @click.group()
 def token() -> None:
-    """Issue, list and withdraw tokens, from the folder that `keel deploy` or `keel up` wrote."""
+    """Issue, list and withdraw tokens.
+
+    They use the cluster's folder. Without one, KEEL_CONFIG must have a token with the scope admin.
+    """
+
+
+def _admin_config(folder: Path) -> ClientConfig | None:
+    """None if the folder is meant."""
+    if was_given("folder") or Deployment.exists(folder) or not config_path().exists():
+        return None
+    return read_toml(config_path(), ClientConfig, token="")  # without this shell's overrides
 
 
 @token.command()
@@ -72,8 +84,11 @@ def issue(
     ends = math.ceil(time.time() + seconds) if seconds else 0
     starts = tuple(normal_prefix(it.strip().removesuffix("*")) for it in prefixes)
     grant = Grant(name, granted, starts or ("",), expires=ends)
-    with operating(folder, None, timeout) as operator:
-        operator.issue_token(grant, out)
+    if admin := _admin_config(folder):
+        Tokens(admin, timeout).issue_token(grant, out)
+    else:
+        with operating(folder, None, timeout) as operator:
+            operator.issue_token(grant, out)
     rights = ", ".join(granted) + (f", until {utc(ends)}" if ends else "")
     say(f"The token {name} may {rights}. Its holder sets KEEL_CONFIG to {out}.")
 
@@ -89,22 +104,26 @@ def withdraw(name: str, yes: bool, folder: Path, timeout: float) -> None:
     Those of client, admin and intake are replaced in their files. A NAME such as
     person:ana@example.com ends what `keel login` gave that person.
     """
-    deployment = Deployment(folder)
-    known = {grant.name for grant in deployment.record.grants.values() if grant.scopes}
+    admin = _admin_config(folder)
+    known = Tokens(admin, timeout).grants() if admin else Deployment(folder).record.grants
+    is_known = any(it.name == name and it.scopes for it in known.values())
     on_terminal = sys.stdin and sys.stdin.isatty()  # the authority may know more names
-    if not yes and (on_terminal or name in known or name.startswith(LOGIN_KINDS)):
-        use = last_days_use(deployment.client_config(admin=True), name, timeout)
+    if not yes and (on_terminal or is_known or name.startswith(LOGIN_KINDS)):
+        use = last_days_use(admin or Deployment(folder).client_config(admin=True), name, timeout)
         note(_told(name, asyncio.run(use)))
         if on_terminal:
             confirm("Withdraw it?", "nothing was withdrawn")
-    with operating(folder, None, timeout) as operator:
-        operator.withdraw_token(name)
+    if admin:
+        Tokens(admin, timeout).withdraw_token(name)
+    else:
+        with operating(folder, None, timeout) as operator:
+            operator.withdraw_token(name)
     say(f"The token {name} is withdrawn.")
     if name.startswith("job:"):
         say("Its identity can still read, for as long as the rules for sign-in admit it.")
     elif (node := name.removeprefix("node:")) != name:
         say(f"{operator.deployment.node_file(node)} has a new one: restart {node} with it.")
-    elif name in operator.record.tokens:
+    elif not admin and name in operator.record.tokens:
         say(f"{folder / name}.toml has a new one.")
 
 
@@ -124,26 +143,37 @@ def _told(name: str, use: TokenUse) -> str:
 
 @token.command("list")
 @dir_option
-def list_tokens(folder: Path) -> None:
+@json_option
+def list_tokens(folder: Path, as_json: bool) -> None:
     """Show the tokens in force."""
-    record = (deployment := Deployment(folder)).record
-    grants = record.grants | deployment.confirmed.grants  # what is unconfirmed may be either way
-    try:
-        # The first tokens are in the catalog only once they are withdrawn.
-        grants |= Operator(deployment, folder, LIST_SECONDS).saved_grants()
-        doubt = ""
-    except KeelError as error:
-        doubt = str(error)
+    doubts = []
+    if admin := _admin_config(folder):
+        grants = Tokens(admin, LIST_SECONDS).grants()
+    else:
+        record = (deployment := Deployment(folder)).record
+        grants = record.grants | deployment.confirmed.grants  # the unconfirmed may be either way
+        try:
+            grants |= Tokens(deployment.client_config(admin=True), LIST_SECONDS).grants()
+        except KeelError as error:
+            doubts.append(
+                f"this is only what the folder knows, as the authority does not tell: {error}"
+            )
+        if record.unsent or record.replaced_tokens():
+            doubts.append("a change is unfinished: `keel admin resume` ends it")
+    live = sorted(in_force(grants.values()), key=lambda it: it.name)
     rows = [
         [it.name, ",".join(it.scopes), ",".join(it.prefixes), utc(it.expires) if it.expires else ""]
-        for it in grants.values()
-        if it.scopes and not 0 < it.expires <= time.time()
+        for it in live
     ]
-    say(*table([["NAME", "SCOPES", "PREFIXES", "EXPIRES" * any(it[3] for it in rows)], *rows]))
-    if doubt:
-        note(f"keel: this is only what the folder knows, as the authority does not tell: {doubt}")
-    if record.unsent or record.replaced_tokens():
-        note("keel: a change is unfinished: `keel admin resume` ends it")
+    tokens = [
+        {"name": it.name, "scopes": it.scopes, "prefixes": [*filter(None, it.prefixes)]}
+        | {"expires": it.expires or None}
+        for it in live
+    ]
+    lines = table([["NAME", "SCOPES", "PREFIXES", "EXPIRES" * any(it[3] for it in rows)], *rows])
+    finish(as_json, {"tokens": tokens, "complete": not doubts}, *lines)
+    for doubt in doubts:
+        note(f"keel: {doubt}")
 
 
 def check_name(name: str, noun: str) -> None:

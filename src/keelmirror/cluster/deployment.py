@@ -246,7 +246,12 @@ class Deployment:
             intakes=topology.peers("intake"),
             signers=topology.peers("signer"),
         )
-        public = msgspec.structs.replace(client, token="", audiences=record.policy().read_audiences)
+        public = msgspec.structs.replace(
+            client,
+            token="",
+            audiences=record.policy().read_audiences,
+            authorities=admin.authorities if record.policy().people else (),  # for `keel login`
+        )
         files = {self.client_file: client, self.admin_file: admin, self.public_file: public}
         for path, config in files.items():
             if not (missing_only and path.exists()):
@@ -268,7 +273,11 @@ class Deployment:
             token=self.node_token(node.name),
             root=record.root,
             targets=record.targets,
-            grants={identity: grant for identity, grant in record.grants.items() if grant.scopes},
+            grants={
+                identity: grant  # the catalog has those that were issued since
+                for identity, grant in record.grants.items()
+                if grant.scopes and (grant.name in record.tokens or "join" in grant.scopes)
+            },
             authorities=topology.peers("authority"),
             mirrors=topology.peers("mirror"),
             intakes=topology.peers("intake"),

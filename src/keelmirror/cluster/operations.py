@@ -28,6 +28,7 @@ from keelmirror.cluster.deployment import (
 from keelmirror.cluster.keyfiles import delete_keys, new_key, read_keys
 from keelmirror.cluster.merging import is_list, merge_lists
 from keelmirror.cluster.resending import dated, due, overtaken
+from keelmirror.cluster.tokens import in_force, name_taken, name_unknown, send
 from keelmirror.cluster.topology import Node
 from keelmirror.cluster.turnover import replaced_replicas, retire_nodes, start_nodes
 from keelmirror.config import (
@@ -259,9 +260,11 @@ class Operator:
 
     def issue_token(self, grant: Grant, out: Path) -> None:
         """The holder's file comes first, so that no token is in force that nobody has."""
-        named = [it for it in self.record.grants.values() if it.scopes and it.name == grant.name]
-        if any(not 0 < it.expires <= time.time() for it in named):
-            raise KeelError(f"a token is already named {grant.name}: withdraw it, or pick another")
+        named = {it: known for it, known in self.record.grants.items() if known.name == grant.name}
+        if in_force(named.values()):
+            saved = self.saved_grants()  # it may have been withdrawn without the folder
+            if in_force(saved.get(it, known) for it, known in named.items()):
+                raise name_taken(grant.name)
         token, config = new_token(), self.deployment.client_config(admin=len(grant.scopes) > 1)
         write_config(out, replace(config, token=token))
         try:
@@ -287,7 +290,7 @@ class Operator:
             self._commit(ops)
         self._withdraw_remaining(name)
         if name not in {grant.name for grant in self.record.grants.values()}:
-            raise KeelError(f"no token is named {name!r}: see `keel token list`")
+            raise name_unknown(name)
 
     def saved_grants(self) -> dict[str, Grant]:
         """The catalog's, by token id."""
@@ -430,13 +433,7 @@ class Operator:
             raise KeelError(f"{error}\nthe change is kept: `keel admin resume` ends it") from None
 
     def _send(self, ops: Sequence[Set | SignOut]) -> Outcome:
-        async def send() -> Outcome:
-            config = self.deployment.client_config(admin=True)
-            async with Writer(config, timeout=self._timeout) as writer:
-                await writer.spread(outcome := await writer.write(ops))
-                return outcome
-
-        return asyncio.run(send())
+        return send(self.deployment.client_config(admin=True), ops, self._timeout)
 
     # The parts of a change. Each also puts its result in the record.
 

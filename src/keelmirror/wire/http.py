@@ -16,7 +16,7 @@ import msgspec
 
 from keelmirror import __version__
 from keelmirror.errors import KeelError
-from keelmirror.trust.tokens import IDENTITY_SOURCE, timing_token
+from keelmirror.trust.tokens import IDENTITY_SOURCE, is_identity, timing_token
 from keelmirror.wire import calls, identity
 from keelmirror.wire.calls import HttpError
 from keelmirror.wire.frames import read_whole
@@ -153,7 +153,9 @@ class Caller:
                 if doubt := validity and signed_time and validity.doubt(signed_time):
                     if path not in TELL_TIME:
                         raise DoubtfulCertificate(doubt)
-                    token = timing_token(identity.audiences_of(token)[0] if source else token)
+                    token = timing_token(
+                        identity.audiences_of(token)[0] if is_identity(token) else token
+                    )
                 if time.monotonic() - began > LATE_SECONDS or IS_LATE.get():
                     fields["Priority"] = calls.LATE_PRIORITY
                 body = _encoded(body() if callable(body) else body, fields)

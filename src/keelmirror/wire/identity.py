@@ -1,6 +1,6 @@
-"""A job's identity token, which a client shows where its configuration has no token.
+"""What a client shows where its configuration has no token: a job's identity, or else a sign-in.
 
-Such a token is renewed every few minutes. So a configuration's `token` only says where to get it,
+Such a token is renewed often. So a configuration's `token` only says where to get it,
 and each call asks `current`.
 """
 
@@ -13,9 +13,10 @@ from functools import lru_cache
 from hashlib import sha256
 
 import msgspec
+import rtoml
 
 from keelmirror.errors import KeelError
-from keelmirror.trust.tokens import IDENTITY_SOURCE, MAX_IDENTITY, is_identity
+from keelmirror.trust.tokens import IDENTITY_SOURCE, MAX_IDENTITY, is_identity, reading_token
 
 FILE, TOKEN = "KEEL_IDENTITY_FILE", "KEEL_IDENTITY_TOKEN"
 REQUEST_URL, REQUEST_TOKEN = "ACTIONS_ID_TOKEN_REQUEST_URL", "ACTIONS_ID_TOKEN_REQUEST_TOKEN"
@@ -43,6 +44,11 @@ class _Answer(msgspec.Struct):
     value: str
 
 
+class _Login(msgspec.Struct):
+    token: str
+    expires: int
+
+
 class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     """Where a job's token comes from: one of these places, or none."""
 
@@ -51,16 +57,17 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     token: str = ""
     url: str = ""  # of GitHub Actions
     request: str = ""  # the hash of the token to ask there with
+    login: str = ""  # the file of `keel login`, on a machine that runs no such job
 
     @classmethod
-    def of(cls, audiences: tuple[str, ...], env: Mapping[str, str]) -> "Identity":
+    def of(cls, audiences: tuple[str, ...], env: Mapping[str, str], login: str = "") -> "Identity":
         if file := env.get(FILE):
             return cls(audiences, file=os.path.abspath(file))
         if token := env.get(TOKEN, "").strip():
             return cls(audiences, token=token.encode(errors="replace").decode())
         if env.get(REQUEST_URL) and env.get(REQUEST_TOKEN):
             return cls(audiences, url=env[REQUEST_URL], request=remember(env[REQUEST_TOKEN]))
-        return cls(audiences)
+        return cls(audiences, login=login)
 
     def as_token(self) -> str:
         return IDENTITY_SOURCE + base64.b64encode(msgspec.json.encode(self)).decode()
@@ -95,10 +102,7 @@ async def current(source: str) -> str:
         if not (token := _read(identity.file)):
             raise NoIdentity(f"{FILE}, {identity.file}, is empty")
     elif not (token := identity.token) and not identity.url:
-        raise NoIdentity(
-            f"the configuration has no token, and this job has no identity: set {FILE} or {TOKEN},"
-            " or on GitHub give it the permission `id-token: write`"
-        )
+        return _signed_in(identity.login)
     if not identity.audiences:
         raise NoIdentity(
             'the configuration names no audience: add a [[job]] rule with scopes = ["read"] by'
@@ -111,6 +115,28 @@ async def current(source: str) -> str:
             f" ask for one with {identity.audiences[0]!r} alone"
         )
     return token
+
+
+def is_missing(source: str) -> bool:
+    """Whether a configuration has neither a token nor a job's identity."""
+    return source.startswith(IDENTITY_SOURCE) and bool(_decoded(source).login)
+
+
+def _signed_in(path: str) -> str:
+    """It is read for each call, so a running agent follows `keel login` and `keel logout`."""
+    if not os.path.exists(path):
+        raise NoIdentity(
+            f"the configuration has no token, and this job has no identity: set {FILE} or {TOKEN},"
+            " or on GitHub give it the permission `id-token: write`. A person runs `keel login`"
+        )
+    try:
+        with open(path, encoding="utf-8") as file:
+            login = msgspec.convert(rtoml.load(file), _Login)
+    except (OSError, ValueError, msgspec.ValidationError):  # whose text may quote the token
+        raise NoIdentity(f"cannot read {path}: run `keel login` again") from None
+    if login.expires <= time.time():
+        raise NoIdentity("your sign-in has ended: run `keel login` again")
+    return reading_token(login.token)
 
 
 def audiences_of(token: str) -> list[str]:

@@ -9,6 +9,7 @@ from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire.messages import Roots, encode
 
 ROSTER = "/v1/members"  # RosterAsk, to a replica; SignedRoster
+OPEN_ROSTER = "/v1/login/members"  # the same with no token and no nodes, where people can sign in
 
 
 class RosterAsk(Packed, frozen=True):

@@ -16,6 +16,7 @@ NO_ROOM = 507  # the status of an upload that a replica's disk does not take
 VOUCH = "/v1/vouch"  # POST, to one replica: an operator's word that its disk has lost nothing
 SETTINGS = "/v1/settings"  # GET, of the leader; the values of the group `cluster`, by name
 TOKENS = "/v1/tokens"  # the same, of the group `tokens`
+ALL_TOKENS = TOKENS + "?all"  # also the first ones, which are only in the nodes' configuration
 MISSING = "/v1/missing"  # GET, of one replica; Missing
 
 WORKING, OUTCOME = b"WO"

@@ -215,7 +215,13 @@ class LaunchServer:
         env["KEEL_CONFIG"] = str(path := config_path(env, Path(cwd)))
         env |= _absolute(env, cwd)
         whole = dropped | {name: value for name, value in env.items() if value}
-        settings = control.encode_settings(load_client_config(path, whole))
+        config = load_client_config(path, whole)
+        if how == "shim" and command and identity.is_missing(config.token):
+            # A script that has changed HOME still installs with its command's sign-in.
+            outer = self._services.of_process(command.process.pid).config
+            if identity.is_missing(outer.token) and outer.root == config.root:
+                config = msgspec.structs.replace(config, token=outer.token)
+        settings = control.encode_settings(config)
         keeping = commands.any_but_with(str(path))
         if command and command.launcher:
             command.config = str(path)

@@ -6,6 +6,7 @@ anything, so one replica's word never decides where a token that can write is se
 
 import asyncio
 import os
+import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
 from functools import cached_property
@@ -23,7 +24,8 @@ from keelmirror.verify.roots import Root, is_signed
 from keelmirror.verify.stamps import NONCE_BYTES
 from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.http import Caller
-from keelmirror.wire.members import ROSTER, Roster, RosterAsk, SignedRoster
+from keelmirror.wire.identity import is_missing
+from keelmirror.wire.members import OPEN_ROSTER, ROSTER, Roster, RosterAsk, SignedRoster
 
 RETRY_SECONDS = 0.1
 REFRESH_SECONDS = 1
@@ -176,7 +178,12 @@ class Poll:
     async def _ask(self, url: str) -> SignedRoster:
         ask = RosterAsk(os.urandom(NONCE_BYTES), self._root.version)
         said = await self._caller.call(
-            url, ROSTER, ask, SignedRoster, patience=self._patience, limit=ANSWER_BYTES
+            url,
+            ROSTER if self._config.token else OPEN_ROSTER,
+            ask,
+            SignedRoster,
+            patience=self._patience,
+            limit=ANSWER_BYTES,
         )
         with suppress(BadAnswer):  # as after a restore that lacks a root
             self._root = self._root.follow(said.roots)
@@ -207,7 +214,7 @@ async def current(config: ClientConfig, timeout: float = BRIEF_SECONDS) -> Curre
     """A configuration as the replicas amend it. Failing that, it is left as it is."""
     if not config.authorities:
         return Current(config, (), set(), "this configuration names no replica to list them")
-    caller = Caller(reading_token(config.token), config.ca)
+    caller = Caller(config.token and reading_token(config.token), config.ca)
     poll = Poll(config, caller, timeout)
     try:
         with suppress(TimeoutError):
@@ -217,3 +224,17 @@ async def current(config: ClientConfig, timeout: float = BRIEF_SECONDS) -> Curre
         await caller.close()
     replicas = tuple(filter(None, poll.present()))
     return Current(poll.amended(), replicas, poll.disputed(), "" if replicas else NO_MAJORITY)
+
+
+async def confirmed(
+    config: ClientConfig, replicas: tuple[Peer, ...], timeout: float
+) -> tuple[Peer, ...]:
+    """Where these replicas are now, and may be shown a whole token. It needs no token itself."""
+    token = "" if is_missing(config.token) else config.token
+    config = replace(config, token=token, authorities=replicas)
+    deadline = time.monotonic() + timeout
+    while not (known := await current(config, timeout)).replicas:
+        if time.monotonic() > deadline:
+            raise KeelError(f"{known.doubt}: look at `keel status`")
+        await asyncio.sleep(RETRY_SECONDS)
+    return known.replicas

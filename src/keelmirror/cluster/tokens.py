@@ -1,0 +1,87 @@
+"""Issuing and withdrawing tokens with an admin's configuration alone, and no deployment folder."""
+
+import asyncio
+import time
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from keelmirror.client.writer import Writer
+from keelmirror.cluster.deployment import write_config
+from keelmirror.config import ClientConfig
+from keelmirror.errors import KeelError, Rejected
+from keelmirror.trust.policy import LOGIN_KINDS
+from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
+from keelmirror.wire.writes import ALL_TOKENS, Outcome, Set, SignOut
+
+_IN_FOLDER = "client", "admin"  # as are the nodes' tokens
+
+
+def in_force(grants: Iterable[Grant]) -> list[Grant]:
+    return [it for it in grants if it.scopes and not 0 < it.expires <= time.time()]
+
+
+def name_taken(name: str) -> KeelError:
+    return KeelError(f"a token is already named {name}: withdraw it, or pick another")
+
+
+def name_unknown(name: str) -> KeelError:
+    return KeelError(f"no token is named {name!r}: see `keel token list`")
+
+
+def send(config: ClientConfig, ops: Sequence[Set | SignOut], timeout: float) -> Outcome:
+    """It returns once the mirrors have it too."""
+
+    async def write() -> Outcome:
+        async with Writer(config, timeout=timeout) as writer:
+            await writer.spread(outcome := await writer.write(ops))
+            return outcome
+
+    return asyncio.run(write())
+
+
+class Tokens:
+    def __init__(self, admin: ClientConfig, timeout: float) -> None:
+        self._admin, self._timeout = admin, timeout
+
+    def grants(self) -> dict[str, Grant]:
+        """The leader's, by token id. Withdrawn ones have no scopes."""
+
+        async def ask() -> dict[str, bytes]:
+            async with Writer(self._admin, self._timeout) as writer:
+                return await writer.ask_leader(ALL_TOKENS, dict[str, bytes])
+
+        saved = asyncio.run(ask())
+        return {it: msgspec.json.decode(text, type=Grant) for it, text in saved.items()}
+
+    def issue_token(self, grant: Grant, out: Path) -> None:
+        """The holder's file comes first, so that no token is in force that nobody has."""
+        if grant.name in (*_IN_FOLDER, *(it.name for it in in_force(self.grants().values()))):
+            raise name_taken(grant.name)
+        config = replace(self._admin, token=new_token())
+        if grant.scopes == ("read",):
+            config = replace(config, authorities=(), intakes=(), signers=())
+        write_config(out, config)
+        try:
+            self._save({token_id(config.token): grant})
+        except Rejected:
+            out.unlink()
+            raise
+        except KeelError as error:
+            raise KeelError(f"{error}\n{out} may or may not work: see `keel token list`") from None
+
+    def withdraw_token(self, name: str) -> None:
+        if name in _IN_FOLDER or name.startswith("node:"):
+            raise KeelError(f"the cluster's folder holds the token of {name}: name it with --dir")
+        if name.startswith(LOGIN_KINDS):
+            send(self._admin, [SignOut(name=name)], self._timeout)
+        elif named := [it for it, grant in self.grants().items() if grant.name == name]:
+            self._save(dict.fromkeys(named, Grant(name, ())))
+        else:
+            raise name_unknown(name)
+
+    def _save(self, grants: dict[str, Grant]) -> None:
+        ops = [Set(TOKEN_SETTINGS, it, msgspec.json.encode(grant)) for it, grant in grants.items()]
+        send(self._admin, ops, self._timeout)
