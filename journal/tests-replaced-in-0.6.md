@@ -70,3 +70,7 @@ See [the entry](one-policy-for-choosing.md). Both are in tests/client/test_slow_
 |---|---|
 | The two tests of a large file and its region | Their file of 900 kB stayed in a slow region, which was the bug. It now has 64 MiB, and comes at 1 MB/s where it came at 50 kB/s. A new test has one of 2.5 MB leave within 1.5 s |
 | `test_a_trial_of_a_distant_mirror_delays_none_of_a_neighbour_that_was_busy` | The busy neighbour also reports 30 downloads. Its assertions are the same. A new test has one with few come before the other region |
+
+## A broken environment
+
+`test_a_broken_environment_is_made_anew_and_another_folder_is_left_alone` expected a hand-over that [emptied the base Python](bugs/install-broken-venv-empties-base-python.md). It now expects a refusal there, and the same hand-over once the links are gone.

@@ -483,6 +483,10 @@ def test_a_broken_environment_is_made_anew_and_another_folder_is_left_alone(it):
     it.keel("install")
     assert differences(whole, environment_snapshot(it.venv)) == []
     (it.venv / "pyvenv.cfg").unlink()
+    said = it.keel("install", code=1).stderr  # uv would empty the Python that it is linked to
+    assert "it has no pyvenv.cfg" in said and "running `" not in said
+    assert it.installed() == ["leaf-1.0"]
+    shutil.rmtree(it.venv / "bin")
     left_to_installer(it.keel("install", code=None), "no virtual environment")
     assert it.installed() == ["leaf-1.0"]
 

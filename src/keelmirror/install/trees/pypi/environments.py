@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.pypi import PyPI
+from keelmirror.errors import KeelError
 from keelmirror.install.trees.layout import STAGING, InstallRequest, StagedTree
 from keelmirror.install.trees.pypi.interpreters import (
     Interpreter,
@@ -93,6 +94,17 @@ def interpreter_in(request: InstallRequest, root: Path) -> Interpreter | None:
     return describe(request, f"{root}/bin/python") if read_settings(root) else None
 
 
+def _spare_base_python(root: Path) -> None:
+    """Without `pyvenv.cfg`, uv takes the Python that is linked there for the project's own."""
+    python = Path(os.path.realpath(root / "bin/python"))
+    is_elsewhere = python.exists() and not python.is_relative_to(os.path.realpath(root))
+    if is_elsewhere and not os.path.exists(root / "pyvenv.cfg"):
+        raise KeelError(
+            f"{root} is no virtual environment, since it has no pyvenv.cfg. Installing there"
+            f" would remove the packages of {python}\nnext: remove {root}"
+        )
+
+
 class VirtualEnvironment:
     """With a `maker`, it is yet to be made, by that command followed by a path."""
 
@@ -112,6 +124,7 @@ class VirtualEnvironment:
         if maker and (re.search(r"""['"\\$`!%\0-\37]""", str(root)) or not self._prompt.isascii()):
             raise NeedsInstaller(f"the path {root} needs quoting in activation scripts")
         if maker and not is_vacant(root):
+            _spare_base_python(root)
             kind = "another environment" if read_settings(root) else "no virtual environment"
             raise NeedsInstaller(f"{root} is {kind}")
         if not maker and not os.path.isdir(root / self.site):
