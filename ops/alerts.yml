@@ -54,6 +54,15 @@ groups:
         annotations:
           summary: "The object store {{ $labels.store }} is down or refuses writes."
 
+      - alert: KeelSpaceRunningOut
+        expr: >
+          keel_space_free_bytes{job="keel"} < keel_space_size_bytes / 2
+          and predict_linear(keel_space_free_bytes[2d], 14 * 86400) < 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }}: its {{ $labels.place }} has {{ $value | humanize1024 }}B left, which at this rate lasts under two weeks."
+
       - alert: KeelMirrorOverloaded
         expr: rate(keel_requests_shed_total{job="keel"}[2m]) > 0
         for: 5m

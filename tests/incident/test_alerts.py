@@ -28,6 +28,7 @@ FAULTS = {
     "KeelNodeNotServing": (MIRROR, "keel_serving", "0+0"),
     "KeelNodeWarns": (AUTHORITY, "keel_warnings", "1+0"),
     "KeelStoreDown": (AUTHORITY, "keel_store_up", "0+0"),
+    "KeelSpaceRunningOut": (AUTHORITY, "keel_space_free_bytes", "1000000-5"),  # for 11 days
     "KeelMirrorOverloaded": (MIRROR, "keel_requests_shed_total", "0+3"),
     "KeelFetchesUnrecorded": (MIRROR, "keel_requests_unrecorded_total", "0+1"),
     "KeelRootExpiring": (AUTHORITY + MIRROR, "keel_root_expiry_timestamp_seconds", "86400+0"),

@@ -17,6 +17,7 @@ UNKNOWN_FATE = 1, f"no progress for {SECONDS} s"
 # The arguments, the exit code and part of the message.
 CLIENTS = {
     "fetch": (f"{TARGET} --to out", 4, "no answer in time"),
+    "list": ("", 1, "no node can list the projects"),
     "check": ("requirements.txt", 4, "no answer in time"),
     "publish": ("dist", *UNKNOWN_FATE),
     "import": ("dist", 4, "no answer in time"),

@@ -30,6 +30,7 @@ COMMANDS = {
         "revoke": ("stop:revoke", "Revoke files for good"),
         "hold": ("stop:hold", "Stop installs until `keel release`"),
         "release": ("stop:release", "End a hold"),
+        "list": ("listing:list_projects", "Show the projects, and the space that they take"),
         "login": ("login:login", "Get a short-lived token from your company's provider"),
         "logout": ("login:logout", "End it"),
         "who": ("who:who", "List the machines that fetched a file"),

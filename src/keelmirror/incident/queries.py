@@ -109,7 +109,7 @@ async def read_bundlers(
     answer, caller = Bundlers(), Caller(auditing_token(config.token), config.ca)
     try:
         deadline = time.monotonic() + timeout
-        url, _, doubt = await _furthest(replace(config, mirrors=()), deadline, "none answers")
+        url, _, doubt = await furthest(replace(config, mirrors=()), deadline, "none answers")
         for first in range(0, len(targets), MAX_BATCH):
             ask = Who([str(target) for target in targets[first : first + MAX_BATCH]])
             part = await caller.call(
@@ -132,7 +132,7 @@ async def read_log(
     The text says why a replica's answer may be out of date.
     """
     deadline = time.monotonic() + timeout
-    url, status, doubt = await _furthest(config, deadline, "no node can show the log")
+    url, status, doubt = await furthest(config, deadline, "no node can show the log")
     patience = max(deadline - time.monotonic(), min(timeout, PAGE_SECONDS))
     caller, log = Caller(auditing_token(config.token), config.ca), LogPage(status.version, [])
     try:
@@ -171,7 +171,7 @@ def doubt_about(source: Status, replicas: Sequence[Status | str]) -> str:
     return f"this may be out of date: the word of {inert(source.name)} {why}"
 
 
-async def _furthest(config: ClientConfig, deadline: float, failure: str) -> tuple[str, Status, str]:
+async def furthest(config: ClientConfig, deadline: float, failure: str) -> tuple[str, Status, str]:
     """A node's URL and status, and for a replica any doubt about it."""
     trouble = ""
     for role, peers in (("authority", config.authorities), ("mirror", config.mirrors)):

@@ -36,6 +36,13 @@ def figures(catalog: SignedCatalog, status: Status) -> bytes:
     stores = Gauge("keel_store_up", text, ["store"], registry=gauges)
     for name, usable in status.stores.items():
         stores.labels(name).set(usable)
+    # A mirror's cache is meant to fill its disk, so only replicas have these.
+    places = {"disk": (disk.free, disk.total)} if status.role == "authority" else {}
+    for at, (name, text) in enumerate((("free", "What is left"), ("size", "All the space"))):
+        text += " of a place that keeps the origin bytes"
+        space = Gauge(f"keel_space_{name}_bytes", text, ["place"], registry=gauges)
+        for place, sizes in places.items():
+            space.labels(place).set(sizes[at])
     gauges.register(metrics.Metrics())
     # With workers, the process's own figures would be of whichever was asked.
     return generate_latest(gauges) + (b"" if metrics.is_shared() else generate_latest())

@@ -23,6 +23,7 @@ from keelmirror.node import data_folder, exporter, metrics
 from keelmirror.node.acceptor import Acceptor
 from keelmirror.node.connections import ConnectionTable, connection_of
 from keelmirror.node.identities import Identities, KeyMayBeNew
+from keelmirror.node.long_answers import stream_from
 from keelmirror.node.membership import DIALBACK_FORMAT
 from keelmirror.node.open_answers import JUDGE_SECONDS, OpenAnswers
 from keelmirror.node.private_names import opened, secrets_of
@@ -49,6 +50,7 @@ from keelmirror.trust.tokens import (
 from keelmirror.verify import beats
 from keelmirror.wire import incidents, messages
 from keelmirror.wire.calls import is_loopback
+from keelmirror.wire.deleting import PROJECTS, Below
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.joining import JOINED_SETTING, read_joined
 from keelmirror.wire.messages import Known, Status, decode, encode
@@ -133,6 +135,7 @@ class Server:
         self.route("GET", messages.STATUS, "read", self._status, always=True)
         self.route("GET", incidents.MEMBERS, "read", self._mirrors)
         self.route("GET", incidents.WHOAMI, None, self._whoami)
+        self.route("POST", PROJECTS, "read", self._projects)
 
     def _awaits_listing(self) -> bool:
         """`keel who` and `--wait` ask only listed mirrors, so no other may serve a machine."""
@@ -260,6 +263,10 @@ class Server:
             status.warnings.append(f"its disk is full: make room in {config.dir}")
         self.describe(status)
         return status
+
+    async def _projects(self, request: web.Request) -> web.StreamResponse:
+        below, folder = await read_message(request, Below), self.signed_catalog.catalog.folder
+        return await stream_from(request, "keelmirror.node.usage", below, folder)
 
     async def _unknown(self, request: web.Request) -> web.Response:
         raise web.HTTPNotFound

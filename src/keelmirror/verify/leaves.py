@@ -135,6 +135,11 @@ class Entry(Strict, frozen=True, tag=0):
         return State.HELD if self.state is State.SEEN and self.reason else self.state
 
     @property
+    def is_stored(self) -> bool:
+        """Whether it is admitted, and its bytes are here to stay."""
+        return self.state in (State.ALLOWED, State.HELD)
+
+    @property
     def is_own(self) -> bool:
         """Whether it is published here, although its project is an upstream's."""
         return self.origin == OWN
