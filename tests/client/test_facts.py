@@ -2,6 +2,7 @@
 
 from hashlib import sha256
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -56,6 +57,23 @@ def test_no_order_of_beats_gaps_and_old_proofs_keeps_a_revoked_fact(tmp_path_fac
         for number, version in revoked_at.items():
             found = facts.get(KEYS[number])
             assert not (version <= head.version and found and facts.holds(found))
+
+
+@pytest.mark.parametrize(("has_records", "kept"), [(True, [0, 2, 3]), (False, [])])
+def test_another_process_facts_count_only_if_no_later_record_doubts_them(
+    tmp_path, has_records, kept
+):
+    trusted, first = Trusted(CONFIG, tmp_path, HandClock()), Record(1, b"", b"", b"")
+    trusted.folder.mkdir()
+    ours, theirs = StoredFacts(trusted), StoredFacts(trusted)
+    theirs.advance(says(first), says(first), [])
+    pairs = zip(KEYS, FILES, strict=True)
+    theirs.learn(says(first), [(key, finding(key, [it], says(first))) for key, it in pairs])
+    theirs.save()
+    second = first.next(b"", [FILES[1].digest])
+    ours.advance(says(second), says(second), [second] * has_records)
+    ours.adopt(says(second))
+    assert [at for at, key in enumerate(KEYS) if ours.get(key)] == kept
 
 
 def test_a_revocation_drops_only_its_own_fact():

@@ -316,6 +316,24 @@ def test_a_backend_that_needs_other_packages_than_last_time_gets_those(it, first
         assert it.had("app") == [*(f"{name}-1.0" for name in names), "toy-1.0"]
 
 
+def test_hatchlings_usual_requirement_counts_only_if_it_asks_for_just_that(it, upstream):
+    upstream.add_python("hatchling", files={"hatchling/build.py": BACKEND})
+    upstream.add_python("editables", "0.5")
+    it.publish(wheel(it.dist, it.name))
+    it.lock_project(requires=["hatchling"])
+    text = (it.project / "pyproject.toml").read_text().replace("toy_backend", "hatchling.build")
+    usual, both = "editables~=0.3", f"editables~=0.3 {it.name}"
+    for number, (more, builds) in enumerate([(usual, 1), ("", 2), (both, 2)]):
+        it.write("pyproject.toml", f"{text}# {number}\n")  # so that no earlier build is noted
+        it.run("uv", "sync", "--frozen", "--reinstall", env={"MORE": more})
+        expected = it.had("app")
+        for count in (builds, 1):
+            shutil.rmtree(it.venv)
+            it.hooks()
+            assert it.built(env={"MORE": more}) and it.had("app") == expected
+            assert it.hooks().count("app build") == count
+
+
 def test_a_pre_release_in_a_requirement_matters_only_if_a_newer_one_exists(it, upstream):
     for name, newest in ((it.name, "2.0"), (other := f"{it.name}other", "3.0rc1")):
         for version in ("1.0", "2.0rc1", newest):

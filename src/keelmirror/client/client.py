@@ -360,22 +360,31 @@ class Client:
         """As `fetch`, without the bytes."""
         return (await self._release(self._lookup(targets), from_upstream=True)).files
 
-    async def verdicts(self, targets: Sequence[Target], *, insist: bool = False) -> list[Refusal]:
+    async def verdicts(
+        self, targets: Sequence[Target], *, insist: bool = False, seeks_stops: bool = False
+    ) -> list[Refusal]:
         """Which targets are revoked, held or unlisted. Raises Refused if that cannot be told.
 
-        With `insist`, one is unlisted only by a beat that has every write saved so far.
+        With `insist`, one is unlisted only by a beat that has every write saved so far. For a
+        caller that only `seeks_stops`, any fresh beat will do.
         """
-        return (await self._decide(self._lookup(targets), insist=insist)).refusals
+        (lookup := self._lookup(targets)).seeks_stops = seeks_stops
+        return (await self._decide(lookup, insist=insist)).refusals
 
     async def lookup(
-        self, targets: Sequence[Target], *, from_upstream: bool = True, unless_young: bool = False
+        self,
+        targets: Sequence[Target],
+        *,
+        from_upstream: bool = True,
+        unless_young: bool = False,
+        seeks_stops: bool = False,
     ) -> list[list[Leaf]]:
         """Every leaf within each target, and those of its version, its project and its bytes.
 
         A fresh beat is enough, even where it finds nothing: see `unconfirmed_since`. With
         `unless_young`, a sole project that is all below the minimum age is refused.
         """
-        lookup = self._lookup(targets, use_facts=False)
+        (lookup := self._lookup(targets, use_facts=False)).seeks_stops = seeks_stops
         lookup.widen(range(len(targets)))
         listings = all(target.project and target.version is None for target in targets)
         sole = listings and len(targets) == 1

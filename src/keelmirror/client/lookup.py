@@ -27,6 +27,7 @@ from keelmirror.verify.verdict import Verdict, unfinished_releases
 from keelmirror.wire.pool import IS_LATE
 
 PUBLISH_POLL_SECONDS = 0.5
+GUESSED_TARGETS = 256  # beyond which proofs that may be needless cost more than a round trip
 
 
 class Decision(NamedTuple):
@@ -63,6 +64,9 @@ class Lookup:
         self.deadline = 0.0  # of the waits for beats, if the last wait was in vain
         self._wider: dict[int, list[bytes]] = {}  # by position: the further keys that it needs
         self._current = True
+        # Its caller acts only on stops. What is unlisted is then as common as what is allowed, and
+        # like that it goes by any fresh beat.
+        self.seeks_stops = False
 
     @property
     def proved(self) -> bool:
@@ -89,7 +93,8 @@ class Lookup:
         if self.downloads:
             self.downloads.doomed = False
             await self._fetcher.prove(self.prefixes, self.evidence, self.patience, self.downloads)
-        await self._prove_wider(() if self.downloads else self.prefixes)
+        guessed = self._likely_wider_keys()
+        await self._prove_wider(() if self.downloads else [*self.prefixes, *guessed])
         self.verdicts = [self._verdict(at) for at in range(len(self.targets))]
         known = len(self._wider)
         self.widen([at for at, it in enumerate(self.verdicts) if it and it.state is State.UNLISTED])
@@ -97,6 +102,16 @@ class Lookup:
             await self._prove_wider()
             for at in self._wider:
                 self.verdicts[at] = self._verdict(at)
+        for key in guessed.difference(self.prefixes, *self._wider.values()):
+            self.evidence.findings.pop(key, None)  # which would not roll forward
+
+    def _likely_wider_keys(self) -> set[bytes]:
+        """Asked for with the targets' own, they save a round trip if any of those is unlisted."""
+        pairs = zip(self.targets, self.prefixes, strict=True) if self.seeks_stops else ()
+        unknown = [target for target, key in pairs if not self._link.facts.get(key)]
+        if len(unknown) > GUESSED_TARGETS:
+            return set()
+        return {key for it in unknown for key in it.wider_keys}
 
     async def _prove_wider(self, beside: Sequence[bytes] = ()) -> None:
         if keys := [*beside, *(key for each in self._wider.values() for key in each)]:
@@ -122,6 +137,8 @@ class Lookup:
         has every write saved so far. With `insist`, nothing is called unlisted without one.
         """
         states = {no.state for no in self._refusals()} if self.proved else set()
+        if self.seeks_stops:
+            states.discard("unlisted")
         if "unlisted" not in states and "held" not in states:
             return
         absent = insist and "unlisted" in states and not self.doomed

@@ -39,7 +39,7 @@ class Judge:
     def __init__(self, client: Client) -> None:
         self._client = client
         # The client keeps no fact of absence, and most environments hold something unlisted.
-        self._clear: set[Target] = set()
+        self._clear: dict[Target, bool] = {}  # and whether each is unlisted
         self._clear_at = client.head.record if client.head else None
         client.listeners.append(self._note_beat)
         self._bundled: dict[Target, tuple[Target, ...]] = {}  # for each listed release
@@ -51,11 +51,7 @@ class Judge:
         an installer can get no other file that the catalog does not list.
         """
         pins = [(holding, pin) for holding in holdings for pin in holding.pins]
-        targets = {pin.release for _, pin in pins if pin.release}
-        for _, pin in pins:
-            if every_digest or pin.local or pin.installed or not pin.release:
-                targets.update(it for it in _bearing_on(pin) if it and it.digest)
-        refusals = await self._refusals(targets)
+        refusals = await self._refusals(targets := _targets_of(holdings, every_digest))
         carriers = await self._carriers(targets)
         builds = await stopped_builds(self._client, targets)
         # A closer look, at the few pins that anything stopped bears on.
@@ -89,6 +85,19 @@ class Judge:
                 key = pin._replace(digests=()) if pin.installed else pin
                 result[holding.path, key] = Found(holding, pin, _explained(holding, pin, refusal))
         return list(result.values())
+
+    async def stopped_in_use(self, holdings: Sequence[Holding]) -> list[Found]:
+        """As `stopped` of `with_listed_versions`, for a process that is waiting: it takes one round
+        trip, and a second if an installed package is unlisted.
+        """
+        clear = self._current_clear()
+        await self._refusals(_targets_of(holdings, False), seeks_stops=True)
+        unlisted = [*filter(clear.get, _stated_by(holdings))]
+        wholes = [it.whole for it in unlisted]
+        if wholes:
+            found = await self._client.lookup(wholes, from_upstream=False, seeks_stops=True)
+            holdings = _with_versions(holdings, unlisted, found)
+        return await self.stopped(holdings, every_digest=False)
 
     def may_hold_build(self, holding: Holding) -> bool:
         """Whether only its files can tell, since a file of one of its releases was stopped."""
@@ -127,30 +136,13 @@ class Judge:
         self, holdings: Sequence[Holding], *, from_upstream: bool = True
     ) -> list[Holding]:
         """Adds the listed versions that installed packages may be, which state an unlisted one."""
-        pins = (pin for holding in holdings for pin in holding.pins)
-        stated = list({it.release for it in pins if it.release and it.installed and not it.digests})
-        clear = self._current_clear()
+        stated, clear = _stated_by(holdings), self._current_clear()
         refusals = await self._client.verdicts(stated) if stated else []
         unlisted = [stated[it.position] for it in refusals if it.cause is Cause.UNLISTED]
-        clear.update(unlisted)  # or `stopped` would take three round trips to find the same
+        clear |= dict.fromkeys(unlisted, True)  # or `stopped` would ask again
         wholes = [it.whole for it in unlisted]
         found = await self._client.lookup(wholes, from_upstream=from_upstream) if wholes else []
-        others: dict[Target | None, set[Target]] = {}
-        for release, leaves in zip(unlisted, found, strict=True):
-            may_become = SUPPORT[release.ecosystem].finder().may_become
-            entries = [it for it in leaves if type(it) is Entry and release.whole.names(it)]
-            if not any(map(release.names, entries)):
-                others[release] = {
-                    Target.of(it).release
-                    for it in entries
-                    if may_become(it.version, release.version or "")
-                }
-
-        def more(pin: Pin) -> list[Pin]:
-            releases = others.get(pin.release, ()) if pin.installed and not pin.digests else ()
-            return [pin, *(pin._replace(release=it) for it in releases)]
-
-        return [it._replace(pins=tuple(chain(*map(more, it.pins)))) for it in holdings]
+        return _with_versions(holdings, unlisted, found)
 
     async def _carriers(self, targets: set[Target]) -> dict[Target, Refusal]:
         """The releases that bundle a stopped one, of which most lockfiles say nothing."""
@@ -179,23 +171,63 @@ class Judge:
     def _note_beat(self, beat: Statement) -> None:
         """What was asked before any beat had come is answered as of the first one, or later."""
         if self._clear_at not in (None, beat.record) or len(self._clear) > _REMEMBERED:
-            self._clear = set()
+            self._clear = {}
         self._clear_at = beat.record
 
-    def _current_clear(self) -> set[Target]:
-        """A later version of the catalog has another set, so it may be added to after a wait."""
+    def _current_clear(self) -> dict[Target, bool]:
+        """A later version of the catalog has another one, so it may be added to after a wait."""
         if self._client.head:
             self._note_beat(self._client.head)
         return self._clear
 
-    async def _refusals(self, targets: set[Target]) -> dict[Target, Refusal]:
-        asked = list(targets - (clear := self._current_clear()))
-        verdicts = await self._client.verdicts(asked) if asked else []
+    async def _refusals(
+        self, targets: set[Target], *, seeks_stops: bool = False
+    ) -> dict[Target, Refusal]:
+        clear = self._current_clear()
+        asked = [it for it in targets if it not in clear]
+        verdicts = await self._client.verdicts(asked, seeks_stops=seeks_stops) if asked else []
         refusals = {asked[it.position]: it for it in verdicts if it.cause is Cause.REVOKED}
         refused = {it.position for it in verdicts}
         await self._learn_bundled([it for at, it in enumerate(asked) if at not in refused])
-        clear.update(target for target in asked if target not in refusals)
+        unlisted = {asked[it.position] for it in verdicts if it.cause is Cause.UNLISTED}
+        clear |= {it: it in unlisted for it in asked if it not in refusals}
         return refusals
+
+
+def _targets_of(holdings: Sequence[Holding], every_digest: bool) -> set[Target]:
+    pins = [pin for holding in holdings for pin in holding.pins]
+    targets = {pin.release for pin in pins if pin.release}
+    for pin in pins:
+        if every_digest or pin.local or pin.installed or not pin.release:
+            targets.update(it for it in _bearing_on(pin) if it and it.digest)
+    return targets
+
+
+def _stated_by(holdings: Sequence[Holding]) -> list[Target]:
+    """The installed releases that are known by nothing but their own word."""
+    pins = (pin for holding in holdings for pin in holding.pins)
+    return list({it.release for it in pins if it.release and it.installed and not it.digests})
+
+
+def _with_versions(
+    holdings: Sequence[Holding], unlisted: Sequence[Target], projects: Sequence[Sequence[Leaf]]
+) -> list[Holding]:
+    others: dict[Target | None, set[Target]] = {}
+    for release, leaves in zip(unlisted, projects, strict=True):
+        may_become = SUPPORT[release.ecosystem].finder().may_become
+        entries = [it for it in leaves if type(it) is Entry and release.whole.names(it)]
+        if not any(map(release.names, entries)):
+            others[release] = {
+                Target.of(it).release
+                for it in entries
+                if may_become(it.version, release.version or "")
+            }
+
+    def more(pin: Pin) -> list[Pin]:
+        releases = others.get(pin.release, ()) if pin.installed and not pin.digests else ()
+        return [pin, *(pin._replace(release=it) for it in releases)]
+
+    return [it._replace(pins=tuple(chain(*map(more, it.pins)))) for it in holdings]
 
 
 def _questions(pin: Pin) -> list[Target]:

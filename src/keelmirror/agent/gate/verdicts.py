@@ -161,14 +161,10 @@ class Verdicts:
         found.update(dict.fromkeys(served))
         self._known.note(served, {})
         if new := list({it for it in pins if it not in found}):
+            self._client.link.facts.adopt(self._client.head)  # an install's, before its scripts
             # A holding each, since an installed package may be judged as other versions too.
             holdings = [Holding(Path(str(at)), (pin,)) for at, pin in enumerate(new)]
-            judge = self.service.judge
-            listed, stopped = await asyncio.gather(
-                judge.with_listed_versions(holdings, from_upstream=False),
-                judge.stopped(holdings, every_digest=False),
-            )
-            stopped += await judge.stopped([it for it in listed if it.pins[1:]], every_digest=False)
+            stopped = await self.service.judge.stopped_in_use(holdings)
             refusals = {new[int(it.holding.path.name)]: it.refusal for it in stopped}
             found.update(dict.fromkeys(new) | refusals)
             self._known.note(new, refusals)

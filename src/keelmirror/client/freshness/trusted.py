@@ -15,7 +15,8 @@ from keelmirror.config import ClientConfig
 from keelmirror.disk import format_of, locked, make_folders, replace_file, seal, sync_folder, unseal
 from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.trust.clock import Clock
-from keelmirror.verify.facts import Facts, SavedFacts
+from keelmirror.verify.beats import Statement
+from keelmirror.verify.facts import Facts, ProvedLeaves, SavedFacts
 from keelmirror.verify.roots import Root
 from keelmirror.verify.state import Saved, TrustedState
 
@@ -157,7 +158,26 @@ class StoredFacts(Facts):
     """A cache: losing it costs only new proofs. It counts only under the root that it names."""
 
     def __init__(self, trusted: Trusted) -> None:
-        self._trusted, self._path, saved = trusted, trusted.folder / "facts", SavedFacts()
+        self._trusted, self._path = trusted, trusted.folder / "facts"
+        self._file: object = None  # as this process last read or wrote it
+        super().__init__(self._read())
+        self.unsaved |= trusted.stored_format < FACTS_FORMAT
+
+    def adopt(self, head: Statement | None) -> None:
+        """Learn what another process of this home has saved since, as far as that still holds."""
+        if head and self._file != self._file_now():
+            saved = self._read()
+            proved_at = saved.version, saved.record, saved.keys
+            found = ((key, ProvedLeaves(it, *proved_at, True)) for key, it in saved.facts.items())
+            self.learn(head, found)
+
+    def _file_now(self) -> object:
+        with suppress(OSError):
+            return (status := self._path.stat()).st_ino, status.st_mtime_ns
+        return None
+
+    def _read(self) -> SavedFacts:
+        trusted, self._file = self._trusted, self._file_now()
         with suppress(OSError, KeelError):
             content = unseal(FACTS_FORMAT, sealed := self._path.read_bytes(), self._path)
             if format_of(sealed) == FACTS_FORMAT:
@@ -165,9 +185,8 @@ class StoredFacts(Facts):
             else:  # which names none, and goes with the state beside it
                 ours = trusted.stored_format < FACTS_FORMAT and trusted.head is not None
             if ours:
-                saved = msgspec.msgpack.decode(content, type=SavedFacts)
-        super().__init__(saved)
-        self.unsaved |= trusted.stored_format < FACTS_FORMAT
+                return msgspec.msgpack.decode(content, type=SavedFacts)
+        return SavedFacts()
 
     def _root(self) -> bytes:
         return sha256(self._trusted.root.raw).digest()
@@ -177,4 +196,4 @@ class StoredFacts(Facts):
             with suppress(OSError):
                 data = seal(FACTS_FORMAT, self._root() + msgspec.msgpack.encode(self.saved()))
                 replace_file(self._path, data, sync=False)
-                self.unsaved = False
+                self.unsaved, self._file = False, self._file_now()

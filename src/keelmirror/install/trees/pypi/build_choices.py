@@ -37,20 +37,23 @@ class Choices:
 
     def __init__(self, client: Client, interpreter: Interpreter, rules: BuildRules) -> None:
         self._client, self._interpreter, self._rules = client, interpreter, rules
-        self._listings: dict[str, asyncio.Task[dict[str, list[Leaf]]]] = {}
-        self._pages: dict[str, asyncio.Task[bytes]] = {}
+        # With the project's upstream page, or nothing.
+        self._listings: dict[str, asyncio.Task[dict[str, tuple[list[Leaf], bytes]]]] = {}
 
     def close(self) -> None:
-        for task in (*self._listings.values(), *self._pages.values()):
+        for task in self._listings.values():
             task.cancel()
             task.add_done_callback(lambda it: it.cancelled() or it.exception())
 
     def ask(self, names: Collection[str]) -> None:
-        """All in one request."""
+        """All in one request, and their pages in another."""
 
-        async def look_up() -> dict[str, list[Leaf]]:
+        async def look_up() -> dict[str, tuple[list[Leaf], bytes]]:
             found = await self._client.lookup([Target("pypi", it) for it in new])
-            return dict(zip(new, found, strict=True))
+            blobs = [*map(page_blob, found)]
+            pages = await self._client.blobs(filter(None, blobs)) if any(blobs) else {}
+            each = zip(new, found, blobs, strict=True)
+            return {name: (leaves, pages[it.digest] if it else b"") for name, leaves, it in each}
 
         if new := [it for it in names if it not in self._listings]:
             self._listings |= dict.fromkeys(new, asyncio.create_task(look_up()))
@@ -59,10 +62,7 @@ class Choices:
         """`without` has the versions whose own metadata rules out the Python."""
         specifiers += self._rules.constraints.get(name, "")
         self.ask([name])
-        leaves = (await asyncio.shield(self._listings[name]))[name]
-        if name not in self._pages:
-            self._pages[name] = asyncio.create_task(self._page(leaves))
-        page = await asyncio.shield(self._pages[name])
+        leaves, page = (await asyncio.shield(self._listings[name]))[name]
         others = [it for it in leaves if type(it) is not Entry]
         for version, files in _newest_first(offered(leaves)):
             if version in without or not allows(specifiers, version):
@@ -86,7 +86,7 @@ class Choices:
         if not allows(specifiers, version):
             raise NeedsInstaller(f"a build's requirements disagree on {name}")
         if _PRE_RELEASE.search(f"{specifiers},{self._rules.constraints.get(name, '')}"):
-            for other in {it.version for it in offered(self._listings[name].result()[name])}:
+            for other in {it.version for it in offered(self._listings[name].result()[name][0])}:
                 newer = f"{specifiers},>={version}"
                 if _PRE_RELEASE.search(other) and allows(newer, other):
                     raise NeedsInstaller(f"a build may need {name} {other}")
@@ -100,10 +100,6 @@ class Choices:
         if not uploaded or cutoff[0] <= uploaded <= cutoff[1]:
             raise NeedsInstaller(f"{offer.entry.filename} may be too new for a build")
         return uploaded < cutoff[0]
-
-    async def _page(self, leaves: Sequence[Leaf]) -> bytes:
-        blob = page_blob(leaves)
-        return (await self._client.blobs([blob]))[blob.digest] if blob else b""
 
 
 def _newest_first(files: Sequence[Entry]) -> Iterator[tuple[str, list[Entry]]]:

@@ -29,7 +29,8 @@ from keelmirror.install.trees.pypi.interpreters import Interpreter, NeedsInstall
 from keelmirror.install.trees.pypi.markers import holds
 from keelmirror.install.trees.pypi.wheels import Style, Wheel, headers
 
-_MOST_ROUNDS = 50
+_MOST_ROUNDS, _MOST_FOLDERS = 50, 4
+_RECORDS = ".dist-info/"
 _MOST_SOURCES = 500  # of a wheel that is compiled. A build imports little of a larger one
 
 
@@ -108,16 +109,20 @@ class BuildEnvironment(Layout):
     def chosen(self) -> list[Target]:
         return [self._files[it] for it in sorted(self._files)]
 
-    async def fill(self, files: Sequence[Target], *rounds: Iterable[str]) -> bool:
-        """As `add` for each round, but in one step. False, and of no use, unless those choose
-        just these files.
-        """
+    @property
+    def folders_of_packages(self) -> list[str]:
+        """The innermost ones: site-packages, or else those in which wheels have vendored others."""
+        paths = (path for it in self._wheels.values() for path in it.paths if _RECORDS in path)
+        inner = {it.partition(_RECORDS)[0].rpartition("/")[0] for it in paths} - {""}
+        return [f"{self.root}/{self._site}/{it}" for it in sorted(inner)[:_MOST_FOLDERS] or [""]]
+
+    async def fill(self, files: Sequence[Target], requirements: Iterable[str]) -> bool:
+        """As `add`, but in one step. False, and of no use, unless that chooses just these files."""
         self.archives = [*map(LockedArchive, files)]
         try:
             await self._beside.lay(self)
             self._unchosen, self._wheels = self._wheels, {}
-            for requirements in rounds:
-                await self.add(requirements)
+            await self.add(requirements)
         except (Refused, _OtherChoice):
             return False
         is_same, self._unchosen = not self._unchosen and len(self._wheels) == len(files), None

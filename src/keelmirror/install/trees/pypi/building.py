@@ -51,6 +51,9 @@ from keelmirror.verify.leaves import Entry
 T = TypeVar("T")
 
 _LEGACY, _ITS_REQUIREMENT = "setuptools.build_meta:__legacy__", "setuptools>=40.8.0"
+# What a backend adds for an editable wheel, unless the project has hooks of its own. It is still
+# asked, but beside the build. See journal/round-trips-of-a-build.md.
+_USUAL_MORE = {"hatchling.build": ["editables~=0.3"]}
 _HOOKS = Path(build_hooks.__file__).read_text()  # or the gate would judge keel's own environment
 _MARK = "keel-builds"  # in the caches of `keel run`
 _BUILDS_KEPT = 200
@@ -202,7 +205,7 @@ class Builder:
             try:
                 tools = self._interpreter, self._choices, self._compiler, self._beside
                 build = _Build(source, folder, backend, work, tools)
-                environment, latest = await (build.again(last) if last else build.in_turn())
+                environment, latest = await build.run(last)
                 out = environment.root.parent
                 filename = os.path.basename(marshal.loads((out / BUILT).read_bytes()))
                 content = await in_thread((out / filename).read_bytes)
@@ -238,7 +241,18 @@ class _Build:
         self._source, self._folder, self._backend, self._tools = source, folder, backend, tools
         self._places = (work / str(number) / "env" for number in count())
 
-    async def in_turn(self, likely: Sequence[Target] = ()) -> tuple[BuildEnvironment, _LastBuild]:
+    async def run(self, last: _LastBuild | None) -> tuple[BuildEnvironment, _LastBuild]:
+        is_plain = self._source.is_editable and ".hooks" not in self._backend.stated
+        usual = _USUAL_MORE.get(self._backend.name) if is_plain else None
+        if usual and (not last or last.more == usual):
+            with suppress(NeedsInstaller):
+                environment = await self._after(ASK_BESIDE_BUILD, last.files if last else (), usual)
+                if self._asked_in(environment) == usual:
+                    return environment, _LastBuild([], environment.chosen, usual)
+            return await self._in_turn()
+        return await (self._again(last) if last else self._in_turn())
+
+    async def _in_turn(self, likely: Sequence[Target] = ()) -> tuple[BuildEnvironment, _LastBuild]:
         environment = await self._after(ASK_THEN_BUILD, likely)
         first = environment.chosen
         if more := self._asked_in(environment):
@@ -246,32 +260,31 @@ class _Build:
             await self._call(environment, BUILD)
         return environment, _LastBuild(first, environment.chosen, more)
 
-    async def again(self, last: _LastBuild) -> tuple[BuildEnvironment, _LastBuild]:
+    async def _again(self, last: _LastBuild) -> tuple[BuildEnvironment, _LastBuild]:
         """It builds with what the backend added last time, and meanwhile asks if that still holds.
 
         Not with setuptools, which writes into the project as it answers. uv, too, lets any other
         backend's hooks run in one folder at once.
         """
         if any(it.project == "setuptools" for it in last.files):
-            return await self.in_turn(last.first)
+            return await self._in_turn(last.first)
         if last.more:
             steps = self._after(BUILD, last.files, last.more), self._after(ASK, last.first)
             building, asking = await _all(steps)
         else:
             building = asking = await self._after(ASK_BESIDE_BUILD, last.first)
         if self._asked_in(asking) != last.more:
-            return await self.in_turn(asking.chosen)
+            return await self._in_turn(asking.chosen)
         return building, _LastBuild(asking.chosen, building.chosen, last.more)
 
     async def _after(
         self, step: int, likely: Sequence[Target], more: Sequence[str] = ()
     ) -> BuildEnvironment:
         """A new environment, once a hook has run in it."""
-        environment = self._environment()
-        if not (likely and await environment.fill(likely, self._backend.requires, more)):
+        environment, requirements = self._environment(), [*self._backend.requires, *more]
+        if not (likely and await environment.fill(likely, requirements)):
             environment = self._environment() if likely else environment
-            await environment.add(self._backend.requires)
-            await environment.add(more)
+            await environment.add(requirements)
         await self._call(environment, step)
         return environment
 
@@ -288,9 +301,17 @@ class _Build:
         job = backend.name, [*backend.paths], kind, [*backend.requires], step
         (out / JOB).write_bytes(marshal.dumps(job, 2))
         argv = [environment.python, "-c", _HOOKS, str(out)]
-        await environment.compile()
-        env = _variables(await gate.variables(), environment.root)
-        if await gate.run(argv, str(self._folder), env):
+
+        async def judge(folder: str) -> int:
+            """The gate gets its verdicts on a folder's packages when a program starts there."""
+            return await gate.run(["/bin/sh", "-c", ":"], folder, await gate.variables())
+
+        async def build() -> int:
+            await environment.compile()
+            env = _variables(await gate.variables(), environment.root)
+            return await gate.run(argv, str(self._folder), env)
+
+        if (await _all([build(), *map(judge, environment.folders_of_packages)]))[0]:
             raise NeedsInstaller(f"the build of {self._folder} has failed")
 
 
