@@ -74,3 +74,7 @@ See [the entry](one-policy-for-choosing.md). Both are in tests/client/test_slow_
 ## A broken environment
 
 `test_a_broken_environment_is_made_anew_and_another_folder_is_left_alone` expected a hand-over that [emptied the base Python](bugs/install-broken-venv-empties-base-python.md). It now expects a refusal there, and the same hand-over once the links are gone.
+
+## A listener past frozen mirrors
+
+`test_a_listener_finds_its_way_past_many_frozen_mirrors` waited 60 s for an agent's second stream, which now begins after 60 s, and so failed by chance. Its agent now starts with both. What it asserts, and its limits, are the same.

@@ -159,3 +159,7 @@ and 622 of its valid installs were refused before the beat expired. The checker 
 | A client that is short of CPU still ends up dialling every mirror | The slowest 1% at six times made 220 dials. P5 has it try all before it refuses, and its timeout runs while it waits for a core. Stretching that timeout, as a mirror's timers now are, would also remove the only thing that takes work off such a machine. It needs a limit on installs at once for each host |
 | These machines cannot show a p99 of 250 ms | Even the calm installs that met no withheld second had 266 and 343 ms. It takes cores that are not shared |
 | Real sizes | They would be 280 Gbit/s, and one connection through these tunnels carried 0.5 |
+
+## Before the third run
+
+One machine gives 1.2 dials for a calm install, and the virtual machines gave 2.4. So four of them, with the load that each has in the fleet, are to answer: which dials are those?

@@ -4,15 +4,14 @@ The phases follow the answer that brought the most bytes. So what was lost on ot
 before it counts as choosing.
 """
 
-import os
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
 from bench.history import Phase, Trace
 from keelmirror.client.freshness.trusted import Trusted
+from keelmirror.wire.core_wait import core_wait as cpu_wait
 from keelmirror.wire.pool import Pool, PooledConnection
 from keelmirror.wire.replies import Reply
 
@@ -29,17 +28,6 @@ class Dial(NamedTuple):
     url: str
     began: Mark
     ended: Mark
-
-
-def cpu_wait() -> float:
-    """The seconds for which this thread has had work and no core."""
-    with suppress(OSError):  # a kernel may not count it
-        descriptor = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
-        try:
-            return int(os.read(descriptor, 100).split()[1]) / 1e9
-        finally:
-            os.close(descriptor)
-    return 0
 
 
 def mark() -> Mark:

@@ -33,7 +33,7 @@ NEAR_SECONDS = 0.0003  # a round trip within a region
 # The client's own CPU, which is fitted to `bench target calm`.
 STARTING_SECONDS, ENDING_SECONDS, FILE_SECONDS = 0.015, 0.025, 35e-6
 # As in client/transfer.
-CONNECTIONS, BATCH, NEAR_FILES, LANE_BYTES, LANES, MEMORY_BYTES = 16, 1000, 4, 2 << 20, 8, 64 << 20
+CONNECTIONS, BATCH, NEAR_FILES, LANE_BYTES, LANES, MEMORY_BYTES = 16, 2000, 4, 2 << 20, 8, 64 << 20
 HEAD_BYTES, PROOF_BYTES, GUESSED_BYTES = 2000, 500, 2000
 
 MACHINE: ContextVar["Machine"] = ContextVar("machine")

@@ -94,6 +94,36 @@ static PyObject *fold(PyObject *self, PyObject *args) {
     return bytes_of(value, HASH);
 }
 
+static PyObject *hash_leaf(PyObject *self, PyObject *args) {
+    const byte *key, *value;
+    Py_ssize_t key_size, size;
+    byte out[HASH];
+    if (!PyArg_ParseTuple(args, "y#y#", &key, &key_size, &value, &size)) return NULL;
+    hash(out, (byte[]){0}, 1, key, key_size, value, size);
+    return bytes_of(out, HASH);
+}
+
+static PyObject *file_key(PyObject *self, PyObject *args) {
+    enum { PROJECT = 12, RELEASE = 18 };
+    PyObject *names[4];
+    const char *text[4];
+    Py_ssize_t size[4];
+    if (!PyArg_ParseTuple(args, "UUUU", names, names + 1, names + 2, names + 3)) return NULL;
+    for (int at = 0; at < 4; at++)
+        if (!(text[at] = PyUnicode_AsUTF8AndSize(names[at], size + at))) return NULL;
+    byte key[RELEASE + HASH]; /* each hash overwrites the end of the one before */
+    SHA256_CTX state;
+    SHA256_Init(&state);
+    SHA256_Update(&state, "pkg:", 4);
+    SHA256_Update(&state, text[0], size[0]);
+    SHA256_Update(&state, "/", 1);
+    SHA256_Update(&state, text[1], size[1]);
+    SHA256_Final(key, &state);
+    hash(key + PROJECT, key, 0, key, 0, (const byte *)text[2], size[2]);
+    hash(key + RELEASE, key, 0, key, 0, (const byte *)text[3], size[3]);
+    return bytes_of(key, KEY);
+}
+
 static PyObject *walk(PyObject *self, PyObject *args) {
     const byte *top, *prefix;
     Py_ssize_t top_size, size, depth = 0;
@@ -323,6 +353,8 @@ static PyObject *shared_path(PyObject *self, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"fold", fold, METH_VARARGS},
+    {"leaf_hash", hash_leaf, METH_VARARGS},
+    {"file_key", file_key, METH_VARARGS},
     {"walk", walk, METH_VARARGS},
     {"merge", (PyCFunction)(void (*)(void))merge, METH_VARARGS | METH_KEYWORDS},
     {"rehash", rehash, METH_VARARGS},

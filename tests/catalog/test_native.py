@@ -14,6 +14,7 @@ from hypothesis import strategies as st
 from keelmirror import native
 from keelmirror.catalog import top, trie
 from keelmirror.verify import merkle
+from keelmirror.verify.leaves import file_key
 
 PLAIN = native.PLAIN
 thorough = settings(derandomize=True, deadline=None, max_examples=300)
@@ -54,6 +55,17 @@ def test_tries_are_the_same(batches, other, length):
         assert found == PLAIN["walk"](reference, key[:length], ours.get)
         way_up = subtree[merkle.HASH], subtree[merkle.KEY], bits, siblings
         assert merkle.fold(*way_up) == PLAIN["fold"](*way_up) == reference[merkle.HASH]
+
+
+@thorough
+@given(st.tuples(*[st.text(st.characters(), max_size=80)] * 4), st.binary(), st.binary())
+def test_keys_and_hashes_of_leaves_are_the_same(names, key, value):
+    def outcome(function):
+        with suppress(UnicodeEncodeError):
+            return function(*names)
+
+    assert outcome(file_key) == outcome(PLAIN["file_key"])
+    assert merkle.leaf_hash(key, value) == PLAIN["leaf_hash"](key, value)
 
 
 @settings(thorough, max_examples=100)

@@ -73,3 +73,7 @@ def test_an_agent_keeps_a_connection_to_a_far_mirror(shared_cluster, tmp_path):
 
     with distant(urlsplit(shared_cluster.url("mirror-0")).port, 60) as port:
         assert asyncio.run(seconds_kept(f"http://127.0.0.1:{port}")) > IDLE_SECONDS
+
+
+def test_a_round_trip_that_a_busy_host_could_explain_costs_no_further_handshake():
+    assert [early.width(ms / 1000) for ms in (0, 9, 17, 30)] == [1, 1, 1, 15]

@@ -81,7 +81,10 @@ async def test_a_client_waits_out_an_overload_as_it_is_told_to(start, lockfile):
     assert all(later - earlier >= 0.5 for earlier, later in pairwise(times))
 
 
-async def test_a_listener_finds_its_way_past_many_frozen_mirrors(start, lockfile, frozen, valve):
+async def test_a_listener_finds_its_way_past_many_frozen_mirrors(
+    start, lockfile, frozen, valve, monkeypatch
+):
+    monkeypatch.setattr("keelmirror.client.freshness.listening.YOUNG_PERIODS", 0)  # two at once
     cluster, probe = await start(mirrors=1)
     usual = [valve(cluster.url(M0)) for _ in range(2)]
     urls = *(each.url for each in usual), *frozen(8), cluster.url(M0)

@@ -34,7 +34,7 @@ def delays(monkeypatch, waits):
         return found
 
     monkeypatch.setattr(starvation, "LOOK_SECONDS", 0)
-    monkeypatch.setattr(starvation, "_waits", read)
+    monkeypatch.setattr(starvation, "core_waits", read)
     with closing(loop := StretchingLoop()):
         return loop.run_until_complete(run())
 

@@ -1,8 +1,11 @@
 """The one verdict, for each kind of question."""
 
+from itertools import product
+
 import pytest
 from msgspec.structs import replace
 
+from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
     Entry,
@@ -16,6 +19,7 @@ from keelmirror.verify.leaves import (
     State,
     Tombstone,
 )
+from keelmirror.verify.verdict import _weigh
 
 LISTED, OTHER = b"l" * 32, b"o" * 32
 FILE = Entry("pypi", "a", "1.0", "a.whl", LISTED, 1)
@@ -100,3 +104,17 @@ def test_a_range_goes_by_its_ecosystems_order(ecosystem, span, inside, outside):
     versions = f"{inside} {outside}".split()
     stopped = [it for it in versions if Target(ecosystem, "a", it).verdict(leaves).stopped]
     assert stopped == inside.split()
+
+
+def test_the_short_way_for_one_allowed_file_agrees_with_the_long_one():
+    kinds, projects, versions = ("pypi", "maven"), ("a", "b", ""), ("1.0", "1", "2")
+    names, digests = ("a.whl", "a.pom"), (LISTED, OTHER, b"")
+    files = [
+        Entry(*it, 1, state=state, dropped=dropped)
+        for it in product(kinds, projects, versions[:1], names, digests[::2])
+        for state, dropped in product(list(State)[:4], (False, True))
+    ]
+    for it in product(kinds, projects, (*versions, None), (*names, None), (*digests, None)):
+        question, rules = Target(*it), ECOSYSTEMS[it[0]]
+        for file in files:
+            assert question.verdict([file]) == _weigh(question, [file], rules), (question, file)

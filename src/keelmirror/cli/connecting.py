@@ -3,6 +3,7 @@
 import asyncio
 import sys
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
@@ -10,7 +11,9 @@ from typing import TYPE_CHECKING, TypeVar
 import uvloop
 
 from keelmirror.client.freshness import installs
+from keelmirror.client.host_slots import Slot, is_starved
 from keelmirror.config import home_path, load_client_config
+from keelmirror.wire import early
 from keelmirror.wire.mirror_pool import shake_hands_early
 
 if TYPE_CHECKING:
@@ -27,10 +30,11 @@ def run_with_client(
 
     Unless it `releases` files, it needs no signed time of its own. A stop must not wait for one.
     """
-    config, home = load_client_config(), home_path()
+    config, home, slot = load_client_config(), home_path(), Slot()
 
     async def run() -> T:
         installs.begin(None if releases else installs.NO_INSTALL)
+        slot.release_soon()
         if _CLIENT not in sys.modules:
             shaking = asyncio.create_task(shake_hands_early(config.ca))
             await asyncio.to_thread(import_module, _CLIENT)
@@ -45,4 +49,7 @@ def run_with_client(
         finally:
             await client.close()
 
-    return uvloop.run(run())
+    with closing(slot):
+        if releases and is_starved() and slot.take():
+            early.give_up()  # a mirror does not wait long for a handshake
+        return uvloop.run(run())

@@ -326,13 +326,15 @@ class Upstream:
         lacking = []
         for at in positions:
             target, verdict = lookup.targets[at], lookup.verdicts[at]
+            if target.version and verdict and verdict.files:
+                continue
             if (
                 not target.project
                 or verdict is None
                 or (is_tag(target) and tagged(target, lookup.leaves(at)))
             ):
                 continue
-            if (verdict.stopped and not even_held) or (target.version and verdict.files):
+            if verdict.stopped and not even_held:
                 continue
             leaves = (it for it in lookup.leaves(at) if type(it) is Project)
             own = next(filter(target.concerns, leaves), None)

@@ -14,6 +14,8 @@ from typing import Final
 
 import msgspec
 
+from keelmirror.native import twinned
+
 FORMAT: Final = 5  # of the catalog. Every beat names it, and a reader refuses a later one
 PROJECT_BYTES = 12
 RELEASE_BYTES = 18
@@ -311,6 +313,7 @@ def release_prefix(ecosystem: str, project: str, release: str) -> bytes:
     return project_prefix(ecosystem, project) + _hash(release, RELEASE_BYTES - PROJECT_BYTES)
 
 
+@twinned
 def file_key(ecosystem: str, project: str, release: str, filename: str) -> bytes:
     return release_prefix(ecosystem, project, release) + _hash(filename, KEY_BYTES - RELEASE_BYTES)
 

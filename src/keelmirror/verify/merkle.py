@@ -32,6 +32,7 @@ def bucket_of(key: bytes) -> int:
     return key[0] << 8 | key[1]
 
 
+@twinned
 def leaf_hash(key: bytes, value: bytes) -> bytes:
     return sha256(b"\0" + key + value).digest()
 

@@ -62,11 +62,16 @@ def verify(
     if prefixes and reached != root:
         raise BadAnswer("a proof does not match the signed root")
     return [
-        earlier[prefix]
-        if rows is None
-        else Answer(bucket, [it for _, row in restated(rows, pending) for it in decode_leaves(row)])
+        earlier[prefix] if rows is None else Answer(bucket, _leaves(rows, pending))
         for prefix, (bucket, rows, pending) in zip(prefixes, opened, strict=True)
     ]
+
+
+def _leaves(rows: list[Row], pending: Sequence[Row]) -> list[Leaf]:
+    leaves = []
+    for _, row in restated(rows, pending):
+        leaves += decode_leaves(row)
+    return leaves
 
 
 def open_branch(prefix: bytes, branch: Branch) -> tuple[bytes, list[Row], Sequence[Row]]:

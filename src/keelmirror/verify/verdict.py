@@ -70,6 +70,30 @@ def verdict(question: Question, leaves: Sequence[Leaf], versions: Versions | Non
     """The leaves must be all under the question's name, and its digest's. An answer other than
     ALLOWED is final only once its release's and its project's own leaves are among them too.
     """
+    only = leaves[0] if len(leaves) == 1 else None
+    if type(only) is Entry and _is_allowed_as(question, only, versions):
+        return Verdict(_ALLOWED, "", [only])
+    return _weigh(question, leaves, versions)
+
+
+def _is_allowed_as(question: Question, file: Entry, versions: Versions | None) -> bool:
+    """Nearly every question of an install. `_weigh` gives the same answer, more slowly."""
+    return (
+        file.state is _ALLOWED
+        and file.version == question.version
+        and file.project == question.project
+        and file.ecosystem == question.ecosystem
+        and question.digest in (None, file.digest)
+        and bool(file.project)
+        and not file.dropped
+        and (
+            file.filename == question.filename
+            or (question.filename is None and not _is_graph(file.filename, versions))
+        )
+    )
+
+
+def _weigh(question: Question, leaves: Sequence[Leaf], versions: Versions | None) -> Verdict:
     about = [leaf for leaf in leaves if concerns(question, leaf, versions)]
     files = [leaf for leaf in about if type(leaf) is Entry]
     for leaf in about:

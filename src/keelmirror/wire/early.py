@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 from keelmirror.wire import hints
 
 FAR_SECONDS = 0.008  # a round trip from which on a window takes longer to open than a handshake
+WIDE_SECONDS = 0.02  # and more connections pay. A busy host's stall can pass for less than this
 HANDSHAKE_SECONDS = 0.002  # about what one more connection costs each end
 PROXIED_FAR_SECONDS = 0.02  # by a coarse clock, and with the mirror's own delay in it
 _TCP_INFO = struct.Struct("44xI4xI12xI")  # ms since data was sent and received; the trip in µs
@@ -24,7 +25,7 @@ ROUND_TRIPS: dict[str, float] = {}
 
 def width(round_trip: float) -> int:
     """How many new connections are worth their handshakes. Twice as many save one round trip."""
-    return round(round_trip / HANDSHAKE_SECONDS) if round_trip >= FAR_SECONDS else 1
+    return round(round_trip / HANDSHAKE_SECONDS) if round_trip >= WIDE_SECONDS else 1
 
 
 def round_trip_of(sock: socket.socket) -> float:
@@ -57,8 +58,15 @@ def connect(url: str, most: int) -> None:
         WIDTHS[url] = 1
         if most > 1 and (seconds := _distance_if_idle(family, address, first, begin_more)):
             count = min(most, width(seconds))
-            CONNECTING[url] += [more.pop() if more else begin() for _ in range(count - 1)]
+            others = [more.pop() if more else begin() for _ in range(count - 1)]
+            CONNECTING.setdefault(url, []).extend(others)
             ROUND_TRIPS[url], WIDTHS[url] = seconds, count
+
+
+def give_up() -> None:
+    WIDTHS.clear()
+    while CONNECTING:
+        _close_all(CONNECTING.popitem()[1])
 
 
 def _close_all(sockets: list[socket.socket]) -> None:

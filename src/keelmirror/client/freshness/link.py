@@ -37,6 +37,7 @@ from keelmirror.verify import beats
 from keelmirror.verify.beats import Statement
 from keelmirror.wire import frames, hints, messages
 from keelmirror.wire.calls import NODE_FAILURES
+from keelmirror.wire.core_wait import core_wait
 from keelmirror.wire.frames import read_frames
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.http import Caller, DoubtfulCertificate
@@ -70,7 +71,7 @@ class Link(Selector):
             remembered_region(home, config.mirrors),
         )
         self.nonces, self.probes = Nonces(), HealthProbes(self.caller)
-        super().__init__(members, pool, HintSocket(), self.nonces.adopt)
+        super().__init__(members, pool, HintSocket(), self.nonces.adopt, core_wait)
         self.listeners: list[Callable[[Statement], None]] = []
         self.metadata_bytes = 0
         self.heard = -1  # since boot: when the newest request that brought a beat was sent

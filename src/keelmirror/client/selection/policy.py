@@ -57,6 +57,7 @@ class Look(Struct):
     progress: int
     bytes_left: int
     late: float
+    core_wait: float = 0  # since the look before
 
 
 class Done(Struct):
@@ -128,7 +129,8 @@ class Policy:
         self._prompt: set[Endpoint] = set()  # whose last answer came at once, and was not "busy"
         self._repeats = self._left = 0
         self._most_answers, self._newly_answered = 0, -math.inf
-        self._now = self._started = self._launched = self._ticked = now
+        self._now = self._started = self._launched = self._ticked = self._looked = now
+        self._age = self._age_at_launch = 0.0  # less this process's waits for a core
 
     def step(self, event: Event, now: float) -> list[Effect]:
         self._now, self._effects = now, []
@@ -141,8 +143,8 @@ class Policy:
                 self._is_probing, self._found = False, place
             case Ended(attempt, error, is_cancelled, is_done):
                 self._end(attempt, error, is_cancelled, is_done)
-            case Look(progress, left, late):
-                self._look(progress, left, late)
+            case Look(progress, left, late, core_wait):
+                self._look(progress, left, late, core_wait)
             case Done():
                 self._finish()
         return self._effects
@@ -153,14 +155,15 @@ class Policy:
         if now - attempt.started > PROMPT:  # or a liar's quick answers would add up
             self._progress.note_bytes(size, self._job.step_bytes, now)
 
-    def _look(self, progress: int, left: int, late: float) -> None:
+    def _look(self, progress: int, left: int, late: float, core_wait: float) -> None:
         now, self._left = self._now, left if self._job.resumes else self._job.step_bytes
-        seconds = self._progress.seconds_left(progress, late, now)
+        self._age += now - self._looked - core_wait
+        self._looked, seconds = now, self._progress.seconds_left(progress, late, core_wait, now)
         if late > SETUP:
             starved = now + min(late / STARVED, 1) ** 2
             self._estimates.starved_until = max(self._estimates.starved_until, starved)
         for attempt in self._running:
-            self._watch(attempt, late)
+            self._watch(attempt, late, core_wait)
         if self.is_troubled and self._tries:
             self._follow_hints()
         if seconds <= 0 or self._is_spent() or self._is_hopeless():
@@ -172,10 +175,10 @@ class Policy:
         since = max(self._launched, self._survey.began if self._pending else 0)
         self._effects.append(Wait(min(max(LOOK, (now - since) / 8), TICK, seconds)))
 
-    def _watch(self, attempt: Attempt, late: float) -> None:
+    def _watch(self, attempt: Attempt, late: float, core_wait: float) -> None:
         now, estimates = self._now, self._estimates
-        if now - attempt.started < PATIENCE and late > (SETUP if attempt.stream else LOOK):
-            attempt.heard = min(now, attempt.heard + late)  # that silence was this process's own
+        is_own = now - attempt.started < PATIENCE and late > (SETUP if attempt.stream else LOOK)
+        attempt.heard = min(now, attempt.heard + (late if is_own else core_wait))
         is_slow = estimates.is_slow(self._job, self._left, attempt, None, now)
         self.is_troubled |= is_slow or estimates.is_quiet(attempt, now)
         if is_slow or (now - attempt.heard >= GRACE and attempt.place.mute_for(now) < GRACE / 2):
@@ -296,7 +299,8 @@ class Policy:
 
     def _is_worth_trying(self, rival: Endpoint) -> bool:
         job, left, now, estimates = self._job, self._left, self._now, self._estimates
-        if self._running and now < min(estimates.starved_until, self._launched + PATIENCE):
+        is_starved = now < estimates.starved_until and self._age < self._age_at_launch + PATIENCE
+        if self._running and is_starved:
             return False
         is_redial = any(it.place is rival for it in self._running)
         is_ready = self._is_ready(rival) and not is_redial
@@ -324,14 +328,14 @@ class Policy:
         return bool(is_faster and is_proven) or estimates.trials.spend(now)
 
     def _may_widen(self) -> bool:
-        age, waited = self._now - self._started, self._now - self._progress.since
-        allowed = budget.places(age, waited, len(self._prompt), self._outcomes.refused())
+        waited = self._now - self._progress.since
+        allowed = budget.places(self._age, waited, len(self._prompt), self._outcomes.refused())
         return bool(self._outcomes.untried) and len(self._tries) < allowed
 
     def _to_repeat(self) -> Endpoint | None:
         """Where few addresses are known, a second connection to one is another source."""
         now, survey = self._now, self._survey
-        if self._repeats >= budget.repeats(now - self._started):
+        if self._repeats >= budget.repeats(self._age):
             return None
         place = next((it for it in self._again if it not in survey.futile), None)
         if place and self._again[place] <= now:
@@ -371,6 +375,7 @@ class Policy:
         self._tries[place] += 1
         attempt = Attempt(place, max(PATIENCE, self._limits.timeout / 2), now)
         attempt.is_redial, self._launched = any(it.place is place for it in self._running), now
+        self._age_at_launch = self._age
         self._running.append(attempt)
         is_late = now - self._progress.since >= TICK or (place.is_far and self._estimates.eager)
         self._effects += (
@@ -444,7 +449,7 @@ class Policy:
             return True
         if (answers := outcomes.answers() + survey.answers) > self._most_answers:
             self._most_answers, self._newly_answered = answers, now
-        if now - self._started < after or survey.busy or self._limits.has_hope():
+        if self._age < after or survey.busy or self._limits.has_hope():
             return False
         is_awaited = any(it.place in survey.promising for it in self._running)
         if is_awaited or now - self._newly_answered < min(after, WAKING):

@@ -28,13 +28,15 @@ class Progress:
         if needed and self._unproved // PROGRESS_BYTES > before // PROGRESS_BYTES:
             self._flowed = now
 
-    def seconds_left(self, count: int, late: float, now: float) -> float:
-        """A suspension is no place's fault. Only the longest is excused: every turn of an
-        overloaded process is `late`, and only the timeout takes work away from it.
+    def seconds_left(self, count: int, late: float, core_wait: float, now: float) -> float:
+        """No wait for a core is a place's fault, nor is a suspension. Of those only the longest is
+        excused: every turn of a process with too many jobs is `late`, and only the timeout takes
+        work away from it.
         """
-        if late > max(PROMPT, self._excused):
-            more, self._excused = late - self._excused, late
-            self._latest, self.since = self._latest + more, self.since + more
+        own, suspended = core_wait, late - core_wait
+        if suspended > max(PROMPT, self._excused):
+            own, self._excused = late - self._excused, suspended
+        self._latest, self.since = min(now, self._latest + own), min(now, self.since + own)
         if count != self._count:
             if now - self.since >= PATIENCE and not self.is_flowing:
                 self._stalled += now - self.since

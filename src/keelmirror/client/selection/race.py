@@ -61,12 +61,13 @@ class Race(Outcomes):
         adopt: Callable[[asyncio.Task[None]], object] = asyncio.Task.cancel,
         distrust: Callable[[str], object] = id,
         probes: HealthProbes | None = None,
+        core_wait: Callable[[], float] = float,
     ) -> None:
         """`adopt` takes over an attempt that lingers. `distrust` has a URL dialled anew."""
         super().__init__(places, survey)
         self._job, self._timeout, self._estimates = job, timeout, estimates
         self._hints, self._adopt, self._distrust = hints, adopt, distrust
-        self._probes = probes
+        self._probes, self._core_wait = probes, core_wait
         self.has_hope: Callable[[], bool] = bool  # while so, only the timeout ends it
         self._policy: Policy | None = None
         self._tasks: dict[Attempt, asyncio.Task[None]] = {}
@@ -102,18 +103,21 @@ class Race(Outcomes):
             now,
         )
         policy.is_troubled = troubled
+        waited = waited_before = self._core_wait()
         try:
             while not job.done():
                 if policy.is_troubled:
                     self._hints.read()
-                if (pause := self._step(Look(job.progress, job.bytes_left(), late))) is None:
+                look = Look(job.progress, job.bytes_left(), late, waited - waited_before)
+                if (pause := self._step(look)) is None:
                     return False
                 due, tasks = time.monotonic() + pause, self._tasks.values()
                 if tasks:
                     await asyncio.wait(tasks, timeout=pause, return_when="FIRST_COMPLETED")
                 else:
                     await asyncio.sleep(pause)
-                late = max(0, time.monotonic() - due)
+                waited_before, waited = waited, self._core_wait()
+                late = max(waited - waited_before, time.monotonic() - due)
                 for attempt in self._tasks:
                     if size := attempt.received():
                         self._step(Received(attempt, size, late))

@@ -41,9 +41,11 @@ class Selector:
         pool: Connections,
         hints: HintSocket,
         adopt: Callable[[asyncio.Task[None]], object],
+        core_wait: Callable[[], float] = float,
     ) -> None:
         """`adopt` takes over an attempt that lingers."""
         self.members, self._pool, self.hints, self._adopt = members, pool, hints, adopt
+        self._core_wait = core_wait
         self.local_region = ""  # once it has been measured to be
         self._is_guest = False  # in the nearest region, of several that are all far
         self._estimates = Estimates(self._round_trip, eager=not members.keep_order)
@@ -111,5 +113,5 @@ class Selector:
         return self.search(job, places, timeout, LoadSurvey(places))
 
     def search(self, job: Job, places: Sequence[Endpoint], timeout: float, survey: Survey) -> Race:
-        helpers = self.hints, self._adopt, self._pool.distrust, self.probes
+        helpers = self.hints, self._adopt, self._pool.distrust, self.probes, self._core_wait
         return Race(job, places, timeout, self._estimates, survey, *helpers)

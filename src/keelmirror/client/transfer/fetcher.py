@@ -25,7 +25,7 @@ from keelmirror.wire.frames import INLINE_LIMIT
 
 T = TypeVar("T")
 
-BATCH = 1000  # the larger, the more of their proofs the files share
+BATCH = 2000  # the larger, the more of their proofs the files share
 PARALLEL_BATCHES = 8
 PARALLEL_DOWNLOADS = 16
 KEPT_LISTED_LEAVES = 30_000
