@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple
 
-TOO_OLD = "runs 0.3.0 or earlier, which cannot work with this release: upgrade through 0.4.0"
+TOO_OLD = "runs a release before 0.5.0, which cannot work with this one: upgrade through 0.5.0"
 
 
 class KeelError(Exception):

@@ -108,7 +108,7 @@ def test_a_session_is_good_at_one_process_and_a_whole_token_at_none(make_cluster
             caller = Caller(token)
             try:
                 for number in (1, 2):
-                    path = f"{LINK}{number}?reads=4"
+                    path = f"{LINK}{number}?reads=5"
                     async with caller.open(cluster.url(first), path, patience=60):
                         pass
             finally:

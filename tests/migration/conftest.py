@@ -1,10 +1,11 @@
 import os
 from contextlib import ExitStack
+from functools import partial
 
 import pytest
 
 from tests.migration.upgrading import old_cluster
-from tests.support.released import RELEASE_0_4_0, released_keel
+from tests.support.released import RELEASE_0_4_0, RELEASE_0_5_0, released_keel
 
 
 @pytest.fixture(scope="session")
@@ -22,21 +23,28 @@ def released(releases):
 @pytest.fixture(scope="session")
 def previous(releases):
     """The only release that can run beside this one."""
-    return released_keel(releases, RELEASE_0_4_0)
+    return released_keel(releases, RELEASE_0_5_0)
 
 
 @pytest.fixture
-def make_previous(tmp_path_factory, previous):
+def make_with(tmp_path_factory):
+    """Starts clusters of another keel, given `intake` and the options of `keel up`."""
     with ExitStack() as stack:
-        yield lambda **options: stack.enter_context(
-            old_cluster(tmp_path_factory, previous, **options)
+        yield lambda program, **options: stack.enter_context(
+            old_cluster(tmp_path_factory, program, **options)
         )
 
 
 @pytest.fixture
-def make_old(tmp_path_factory, released):
-    """Starts clusters of the released keel, given `intake` and the options of `keel up`."""
-    with ExitStack() as stack:
-        yield lambda **options: stack.enter_context(
-            old_cluster(tmp_path_factory, released, **options)
-        )
+def make_previous(make_with, previous):
+    return partial(make_with, previous)
+
+
+@pytest.fixture
+def make_0_4_0(make_with, releases):
+    return partial(make_with, released_keel(releases, RELEASE_0_4_0))
+
+
+@pytest.fixture
+def make_old(make_with, released):
+    return partial(make_with, released)

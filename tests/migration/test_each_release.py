@@ -15,11 +15,19 @@ from tests.migration.upgrading import (
 from tests.support.cluster import eventually
 from tests.support.operating import write_and_install
 from tests.support.packages import wheel
-from tests.support.released import FORMAT_2, FORMAT_4, RELEASE_0_3_0, RELEASE_0_4_0, released_keel
+from tests.support.released import (
+    FORMAT_2,
+    FORMAT_4,
+    RELEASE_0_3_0,
+    RELEASE_0_4_0,
+    RELEASE_0_5_0,
+    released_keel,
+)
 
-# test_whole.py and test_backups.py have the first release, and test_format_4.py more of the last.
+# test_whole.py and test_backups.py have the first release, and test_format_4.py more of 666948e4.
 WAYS = "in place", "backup", "updated backup"
-CASES = [(commit, way) for commit in (FORMAT_2, RELEASE_0_3_0, RELEASE_0_4_0) for way in WAYS]
+COMMITS = FORMAT_2, RELEASE_0_3_0, RELEASE_0_4_0, RELEASE_0_5_0
+CASES = [(commit, way) for commit in COMMITS for way in WAYS]
 CASES.append((FORMAT_4, "updated backup"))
 
 
@@ -42,13 +50,19 @@ def test_every_answer_the_log_and_the_tokens_survive(
         if way != "backup":
             site.upgrade()
         if way == "updated backup":
+            site.finish_anyway()
+            log = [events(new)[0], *log]
             on_replica(new, "backup", backup)
         if way != "in place":
             new.wipe(*new.names())
             on_replica(new, "restore", backup, *WITHOUT_MIRRORS)
             new.up()
             site.wait_migrated()
+        if way != "updated backup":
+            site.finish_anyway()
+            log = [events(new)[0], *log]
 
+        assert log[0]["detail"] == "the upgrade is finished: format 6"
         assert answers(new, list(PEOPLES)) == before
         assert [it for it in events(new) if it["action"] != "repair"] == log
         left = answer(new, "pkg:pypi/plain@1.0", config=new.base / "leaver.toml")

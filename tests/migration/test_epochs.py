@@ -21,8 +21,8 @@ def backed_up_and_revoked(site, backup):
     return [f"--without={name}" for name in (*old.names("authority")[1:], M)]
 
 
-def test_a_backup_and_a_survivor_of_0_4_make_a_new_cluster(make_previous, tmp_path):
-    new = (site := make_previous(authorities=3, mirrors=1)).new
+def test_a_backup_and_a_survivor_of_0_4_make_a_new_cluster(make_0_4_0, tmp_path):
+    new = (site := make_0_4_0(authorities=3, mirrors=1)).new
     without = backed_up_and_revoked(site, tmp_path / "backup")
     new.wipe(A, "authority-1", M)
     on_replica(new, "restore", tmp_path / "backup", *without)
@@ -30,10 +30,8 @@ def test_a_backup_and_a_survivor_of_0_4_make_a_new_cluster(make_previous, tmp_pa
     assert_states(new, {GOOD: "allowed", BAD: "revoked"}, home="used")
 
 
-def test_a_cluster_that_0_4_has_restored_rolls_forward_and_merges_its_mirror(
-    make_previous, tmp_path
-):
-    site = make_previous(authorities=3, mirrors=1)
+def test_a_cluster_that_0_4_has_restored_is_upgraded_and_merges_its_mirror(make_0_4_0, tmp_path):
+    site = make_0_4_0(authorities=3, mirrors=1)
     old, new, names = site.old, site.new, site.new.names("authority")
     without = backed_up_and_revoked(site, tmp_path / "backup")
     put_back = copy_disk(new, M)
@@ -44,9 +42,7 @@ def test_a_cluster_that_0_4_has_restored_rolls_forward_and_merges_its_mirror(
     put_back()
     new.start(M, wait=False)
     eventually(lambda: "Revoke these again" in str(status(new, M).get("warnings")))
-    for name in sorted(names, key=old.leader().__eq__):
-        old.stop(name)
-        new.start(name)
+    old.stop(*names)
     new.up()
     healthy(new, M, status(new, A)["version"])
     assert_states(new, {GOOD: "allowed", BAD: "revoked"}, home="used")

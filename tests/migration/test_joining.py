@@ -8,8 +8,8 @@ from tests.support.packages import wheel
 
 
 @pytest.mark.option("admin join-token --offline")
-def test_a_mirror_joins_and_the_old_files_trust_it(make_previous, tmp_path):
-    site = make_previous(mirrors=1, tls=True, signers=0)
+def test_a_mirror_joins_and_the_old_files_trust_it(make_0_4_0, tmp_path):
+    site = make_0_4_0(mirrors=1, tls=True, signers=0)
     cluster, vault = site.new, tmp_path / "vault"
     site.old.publish(wheel(tmp_path, "alpha"))
     (old_file := tmp_path / "client.toml").write_bytes(cluster.client_file.read_bytes())

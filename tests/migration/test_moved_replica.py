@@ -1,4 +1,4 @@
-"""A file from before a replica's move, on replicas of 0.4.0."""
+"""A file from before a replica's move, on replicas of 0.5.0."""
 
 import shutil
 import tomllib
@@ -11,14 +11,14 @@ from keelmirror.wire.writes import LEADER, Lead
 from tests.migration.upgrading import old_cluster
 from tests.support.cluster import eventually
 from tests.support.operating import admin, token
-from tests.support.released import RELEASE_0_4_0, released_keel
+from tests.support.released import RELEASE_0_5_0, released_keel
 from tests.support.taps import stranger_at
 
 
 def test_an_outdated_file_revokes_while_either_other_replica_is_down(
     tmp_path_factory, tmp_path, releases
 ):
-    program, holder = released_keel(releases, RELEASE_0_4_0), tmp_path / "holder.toml"
+    program, holder = released_keel(releases, RELEASE_0_5_0), tmp_path / "holder.toml"
     with old_cluster(tmp_path_factory, program, authorities=3, mirrors=1) as site:
         token(site.old, "issue", "holder", "--scope", "revoke", "--out", holder)
         admin(site.old, "replace-replica", "authority-2", "--url", site.old.spare_url())
@@ -32,7 +32,7 @@ def test_an_outdated_file_revokes_while_either_other_replica_is_down(
 def test_a_replica_of_that_release_confirms_no_replaced_address(
     tmp_path_factory, tmp_path, releases
 ):
-    program, holder = released_keel(releases, RELEASE_0_4_0), tmp_path / "holder.toml"
+    program, holder = released_keel(releases, RELEASE_0_5_0), tmp_path / "holder.toml"
     with old_cluster(tmp_path_factory, program, authorities=3, mirrors=1) as site:
         token(site.old, "issue", "holder", "--scope", "revoke", "--out", holder)
         url = site.old.url("authority-2")
@@ -50,7 +50,7 @@ def test_a_replica_of_that_release_confirms_no_replaced_address(
 def test_a_withdrawal_that_the_catalog_lacks_is_sent_again(
     tmp_path_factory, tmp_path, releases, command
 ):
-    with old_cluster(tmp_path_factory, released_keel(releases, RELEASE_0_4_0), mirrors=1) as site:
+    with old_cluster(tmp_path_factory, released_keel(releases, RELEASE_0_5_0), mirrors=1) as site:
         token(site.old, "issue", "ci", "--scope", "revoke", "--out", file := tmp_path / "ci.toml")
         live = tomllib.loads(file.read_text())["token"]
         site.old.stop("authority-0")

@@ -3,12 +3,12 @@
 from tests.migration.upgrading import answer, old_cluster
 from tests.support.cluster import eventually
 from tests.support.packages import npm_tarball
-from tests.support.released import RELEASE_0_4_0, released_keel
+from tests.support.released import RELEASE_0_5_0, released_keel
 from tests.support.upstream import advisory
 
 
-def test_it_places_holds_under_a_leader_of_0_4_0(tmp_path_factory, releases):
-    program, target = released_keel(releases, RELEASE_0_4_0), "pkg:npm/late@1.0.0"
+def test_it_places_holds_under_a_leader_of_0_5_0(tmp_path_factory, releases):
+    program, target = released_keel(releases, RELEASE_0_5_0), "pkg:npm/late@1.0.0"
     with old_cluster(tmp_path_factory, program, intake=True, mirrors=1) as site:
         site.upstream.add_npm("late")
         assert answer(site.old, target).state == "allowed"
@@ -19,7 +19,7 @@ def test_it_places_holds_under_a_leader_of_0_4_0(tmp_path_factory, releases):
 
 
 def test_either_command_is_shown_a_copy_once_intake_is_upgraded(tmp_path_factory, releases):
-    program = released_keel(releases, RELEASE_0_4_0)
+    program = released_keel(releases, RELEASE_0_5_0)
     with old_cluster(tmp_path_factory, program, intake=True, mirrors=1) as site:
         site.old.stop("intake-0")
         site.new.start("intake-0")

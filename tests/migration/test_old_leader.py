@@ -1,6 +1,5 @@
-"""A leader of 0.4.0 takes every stop as it is meant, and an earlier one is refused."""
+"""A leader of 0.5.0 takes every stop as it is meant, and one before 0.4.0 is refused."""
 
-import copy
 from functools import partial
 
 import pytest
@@ -38,7 +37,7 @@ def test_an_earlier_leader_is_sent_no_write(tmp_path_factory, releases, release)
         assert events(site.old) == log
 
 
-def test_under_0_4_0_an_advisory_is_not_released_and_spares_what_is_ours(make_previous):
+def test_under_0_5_0_an_advisory_is_not_released_and_spares_what_is_ours(make_previous):
     site = make_previous(intake=True, mirrors=1)
     new = site.new
     new.publish(ours := wheel(site.dist, "ours"))
@@ -73,12 +72,12 @@ def test_a_revocation_in_the_middle_of_an_upgrade_stops_the_copy(make_previous, 
     new.keel("fetch", copy, "--to", "out", code=3)
 
 
-def test_a_command_of_0_4_0_that_waits_undoes_nothing_under_this_leader(make_cluster, previous):
-    old, project = copy.copy(cluster := make_cluster(mirrors=1)), "pkg:pypi/ours"
-    old.program = previous
+def test_a_command_of_0_5_0_that_waits_undoes_nothing_under_this_leader(make_previous):
+    (site := make_previous(mirrors=1)).new.restart("mirror-0", "authority-0")
+    old, cluster, project = site.old, site.new, "pkg:pypi/ours"
     publish(cluster, [upload("ours")])
     write(cluster, Stop("hold", project, "odd"))
-    late = partial(waiting, old, after=PROMPT_SECONDS)  # 0.4.0 takes a sooner write for earlier
+    late = partial(waiting, old, after=PROMPT_SECONDS)  # it takes a sooner write for earlier
     said = late(["release", project], lambda: write(cluster, Stop("hold", project, "bad")))
     assert said.returncode == 3
     words = "revoke", project, "--all-versions", *WHY

@@ -12,8 +12,8 @@ from tests.support.operating import admin
 from tests.support.packages import wheel
 
 
-def test_an_old_sign_in_revokes_only_its_groups_names(make_previous):
-    site = make_previous(mirrors=1, signers=0)
+def test_an_old_sign_in_revokes_only_its_groups_names(make_0_4_0):
+    site = make_0_4_0(mirrors=1, signers=0)
     site.old.publish(wheel(site.dist, "payments"), wheel(site.dist, "web-ui"))
     with identity_provider(site.new.base) as provider, chromium() as new_page:
         rules = RULES.replace('"audit"]', '"audit"], names = ["pypi/web-*"]')
@@ -40,8 +40,8 @@ def test_an_old_sign_in_keeps_what_any_of_its_possible_groups_would_give(groups,
     assert PeopleRule("https://id.example", "keel", rights).limited(grant).stoppable == stops
 
 
-def test_an_old_waiting_revocation_holds_the_same_bytes_under_other_names(make_previous):
-    site = make_previous(intake=True, mirrors=1)
+def test_an_old_waiting_revocation_holds_the_same_bytes_under_other_names(make_0_4_0):
+    site = make_0_4_0(intake=True, mirrors=1)
     original, copy = "pkg:pypi/first@1.0", "pkg:pypi/second@1.0"
     content = wheel(site.dist, "first").read_bytes()
     for name in ("first", "second"):

@@ -1,10 +1,10 @@
-"""The operator's commands, on what 0.3.0 has left and while 0.4.0 still leads."""
+"""The operator's commands, on what 0.3.0 has left and while 0.5.0 still leads."""
 
 from tests.incident.test_webhook import receiving
 from tests.migration.upgrading import old_cluster
 from tests.support.cluster import eventually
 from tests.support.operating import admin
-from tests.support.released import RELEASE_0_3_0, RELEASE_0_4_0, released_keel
+from tests.support.released import RELEASE_0_3_0, RELEASE_0_5_0, released_keel
 from tests.support.upstream import advisory
 
 A, M = "authority-0", "mirror-0"
@@ -31,7 +31,7 @@ def test_roots_and_webhooks_can_change_after_a_restore_from_before_a_new_key(
 
 
 def test_alerts_are_dismissed_while_that_release_leads(tmp_path_factory, releases):
-    program = released_keel(releases, RELEASE_0_4_0)
+    program = released_keel(releases, RELEASE_0_5_0)
     with old_cluster(tmp_path_factory, program, intake=True, mirrors=1) as site:
         site.old.stop(M, "intake-0")
         site.new.up()

@@ -1,8 +1,9 @@
-"""Upgrading while installs go on: through 0.4.0, then intake, machines, mirrors and replicas."""
+"""Upgrading while installs go on: through 0.5.0, then intake, machines, mirrors and replicas."""
 
 import pytest
 from msgspec.structs import replace
 
+from keelmirror.verify.leaves import PREVIOUS_FORMAT
 from tests.migration import history
 from tests.migration.history import INTAKES, PEOPLES
 from tests.migration.upgrading import assert_states, events
@@ -32,13 +33,13 @@ def test_no_install_fails(make_old, previous, replicas):
         for name in new.names("mirror"):
             upgrade(new, name)
         assert_states(new, expected)
-        assert site.stage("mirror-0") is None
 
         last = leader(new)
         for name in sorted(new.names("authority"), key=lambda name: name == last):
             upgrade(new, name)
             healthy(new, name)
-        site.wait_migrated()
+        assert site.format("mirror-0") == PREVIOUS_FORMAT
+        site.finish_anyway()
     assert_states(new, expected)
     assert events(new)[-len(log) :] == log
     write_and_install(new)
@@ -67,15 +68,15 @@ def test_a_new_leader_among_old_replicas_loses_nothing(make_old, previous):
         valve.holds = "all"
         site.old.revoke("pkg:pypi/plain@1.0")
         new.kill(first)
-        # The new one wins, and gives way: its format would stop the old one.
-        eventually(lambda: leader(new, [early, behind]) == behind, 120, "the old replica leads")
-        assert site.stage(early) is None
+        eventually(lambda: leader(new, [early, behind]) == early, 120, "the new replica leads")
+        new.revoke("pkg:pypi/large@1.0", "--timeout=120")  # which needs the old one
+        assert site.format(early) == PREVIOUS_FORMAT
         new.stop(behind)
 
     new.configure(behind, authorities=peers)
     new.start(first, behind)
-    site.wait_migrated()
+    site.finish_anyway()
 
-    assert_states(new, PEOPLES | {"pkg:pypi/plain@1.0": "revoked"})
-    assert events(new)[1:] == log
+    assert_states(new, PEOPLES | {f"pkg:pypi/{it}@1.0": "revoked" for it in ("plain", "large")})
+    assert events(new)[3:] == log
     write_and_install(new)

@@ -16,8 +16,9 @@ from tests.migration.upgrading import answer, assert_states, events, old_cluster
 from tests.support.authority import status
 from tests.support.cluster import eventually
 from tests.support.liar import lying_mirror
+from tests.support.operating import admin
 from tests.support.packages import wheel
-from tests.support.released import RELEASE_0_3_0, next_keel, released_keel
+from tests.support.released import RELEASE_0_3_0, RELEASE_0_4_0, next_keel, released_keel
 from tests.support.tools import VENV
 
 MAX_AGE = 10
@@ -62,6 +63,7 @@ def outgrown(request, make_old, make_previous, make_cluster, releases, tmp_path)
         earlier.keel("run", "--", *UV, "--target", tmp_path / home, *NAMES, home=home)
     earlier.down()
     later.up()
+    admin(later, "finish-upgrade", "--yes", "--timeout=120")
     later.revoke("pkg:pypi/revoked@1.0")
     hold(later, "pkg:pypi/held", reason="in a way that only the later format has")
     time.sleep(MAX_AGE)  # until then, a beat from before the stops may be used
@@ -89,11 +91,13 @@ def test_an_older_client_says_so_and_installs_nothing(outgrown, released, previo
     assert [said for said in relayed if cause not in said] == []
 
 
-def test_old_nodes_refuse_upgraded_data_and_leave_it_whole(make_old):
-    site = make_old(intake=True, authorities=3)
+@pytest.mark.parametrize("reads", [1, 5])
+def test_old_nodes_refuse_upgraded_data_and_leave_it_whole(make_old, make_previous, reads):
+    site = (make_old if reads == 1 else make_previous)(intake=True, authorities=3)
     old, new = site.old, site.new
     old.publish(*(wheel(site.dist, name) for name in NAMES))
     site.upgrade()
+    site.finish_anyway()
     new.revoke("pkg:pypi/revoked@1.0")
     hold(new, "pkg:pypi/held", reason="for a test")
     site.settle()
@@ -101,14 +105,14 @@ def test_old_nodes_refuse_upgraded_data_and_leave_it_whole(make_old):
     new.down()
 
     def roots():
-        for name in new.names():
+        for name in sorted(set(new.names()) - set(new.names("signer"))):
             with site.catalog(name) as catalog:
                 yield catalog.view().record
 
     before = list(roots())
     for role in ("authority", "mirror", "intake"):
         said = old.keel(role, "--config", new.deployment.node_file(f"{role}-0"), code=1, timeout=60)
-        assert f"has format {FORMAT}, and this release reads 1" in said.stderr
+        assert f"has format {FORMAT}, and this release reads {reads}" in said.stderr
     assert f"has format {FORMAT}" in on_replica(old, "repair", code=1).stderr
 
     assert list(roots()) == before
@@ -123,6 +127,8 @@ def test_a_mirror_that_was_left_behind_misleads_nobody_and_catches_up_once_upgra
     old, new, target = site.old, site.new, "pkg:pypi/held@1.0"
     old.publish(wheel(site.dist, "held"))
     new.restart("mirror-0", "authority-0")
+    assert "mirror-1" in site.finish("--yes").stdout
+    assert "mirror-1 runs 0.5.0, which cannot read" in str(new.status()["warnings"])
     hold(new, "pkg:pypi/held", reason="for a test")
     time.sleep(MAX_AGE)
 
@@ -134,8 +140,9 @@ def test_a_mirror_that_was_left_behind_misleads_nobody_and_catches_up_once_upgra
     assert answer(new, target, env=behind).state == "held"
 
 
-def test_a_replica_among_those_of_0_3_0_says_why_it_waits(tmp_path_factory, releases):
-    program = released_keel(releases, RELEASE_0_3_0)
+@pytest.mark.parametrize("commit", [RELEASE_0_3_0, RELEASE_0_4_0])
+def test_a_replica_among_far_older_ones_says_why_it_waits(tmp_path_factory, releases, commit):
+    program = released_keel(releases, commit)
     with old_cluster(tmp_path_factory, program, authorities=3, mirrors=1) as site:
         site.new.restart("authority-0", wait=False)
         eventually(lambda: TOO_OLD in str(status(site.new, "authority-0").get("warnings")))
@@ -143,7 +150,7 @@ def test_a_replica_among_those_of_0_3_0_says_why_it_waits(tmp_path_factory, rele
         site.old.publish(wheel(site.dist, "still"), "--timeout=120")
 
 
-def test_a_cluster_that_was_still_empty_has_the_new_format_from_its_first_write(make_old):
+def test_a_cluster_that_was_still_empty_leaves_its_old_format_with_its_first_write(make_old):
     site = make_old()
     site.old.down()
     site.new.up()

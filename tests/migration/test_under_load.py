@@ -1,4 +1,4 @@
-"""The changelog's upgrades from 0.4.0, 666948e4 and 0.5.0, while installs and writes go on."""
+"""The changelog's upgrade from 0.5.0, while installs and writes go on."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,16 +9,13 @@ import pytest
 
 from keelmirror import __version__
 from keelmirror.agent.base import control
-from tests.migration.upgrading import answer, assert_states, old_cluster, on_replica
+from tests.migration.upgrading import answer, assert_states, on_replica
 from tests.support.authority import healthy, leader
 from tests.support.cluster import eventually
 from tests.support.packages import wheel
-from tests.support.released import FORMAT_4, RELEASE_0_4_0, RELEASE_0_5_0, released_keel
 from tests.support.tools import VENV
 
 UV = VENV / "bin/uv", "pip", "install", "--python", VENV / "bin/python"
-# By what `keel status` calls them.
-COMMITS = {"0.4.0": RELEASE_0_4_0, "0.5.0.dev0": FORMAT_4, "0.5.0": RELEASE_0_5_0}
 
 
 class Load:
@@ -77,16 +74,9 @@ def software(cluster, role):
     return {node["software"] for node in cluster.status()["nodes"] if node["role"] == role}
 
 
-@pytest.fixture
-def site(tmp_path_factory, releases, earlier, replicas):
-    program = released_keel(releases, COMMITS[earlier])
-    with old_cluster(tmp_path_factory, program, intake=True, authorities=replicas) as site:
-        yield site
-
-
 @pytest.mark.parametrize("replicas", [3, 5])
-@pytest.mark.parametrize("earlier", COMMITS)
-def test_no_install_fails_and_no_write_is_lost(site, earlier, tmp_path):
+def test_no_install_fails_and_no_write_is_lost(make_previous, replicas, tmp_path):
+    site, earlier = make_previous(intake=True, authorities=replicas), "0.5.0"
     old, new, backup = site.old, site.new, tmp_path / "backup"
     site.upstream.add_python("public", "1.0")
     old.publish(wheel(site.dist, "steady"))
@@ -120,11 +110,11 @@ def test_no_install_fails_and_no_write_is_lost(site, earlier, tmp_path):
             new.restart(name)
             healthy(new, name)
             load.carry_on()
-        site.wait_migrated()
+        assert answer(old, "pkg:pypi/steady@1.0", env=forgotten).state == "allowed"
+        assert "forgotten" in site.finish(code=2).stdout
+        site.finish_anyway()
+        load.carry_on()
         on_replica(new, "backup", backup)
     assert {node["software"] for node in new.status()["nodes"]} == {__version__}
     assert_states(new, load.states | {"pkg:pypi/public@1.0": "allowed"})
-    if earlier == "0.5.0":  # which has this format
-        assert answer(old, "pkg:pypi/steady@1.0").state == "allowed"
-    else:
-        assert "too old" in answer(old, "pkg:pypi/steady@1.0", "--timeout", "2").reason
+    assert "too old" in answer(old, "pkg:pypi/steady@1.0", "--timeout", "2").reason

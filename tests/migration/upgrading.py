@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from keelmirror.authority.rules.migration import PROGRESS
 from keelmirror.catalog.store import Catalog
-from keelmirror.verify.leaves import FORMAT
+from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT
 from tests.support.cluster import eventually, running_cluster
 from tests.support.upstream import running_upstream
 
@@ -46,12 +46,23 @@ class Upgrading:
         self.wait_migrated()
 
     def upgrade_to(self, program):
-        """All at once to the release of format 3, which is `old` from now on."""
+        """All at once to the previous release, which is `old` from now on."""
         self.old.down()
         self.old.program = program
         self.start_old()
-        for name in self.old.names():
-            eventually(lambda name=name: self.stage(name, 3) == b"", 120, f"{name} is migrated")
+        self.wait_migrated()
+
+    def finish(self, *words, **options):
+        return self.new.keel("admin", "finish-upgrade", "--dir", self.new.folder, *words, **options)
+
+    def finish_anyway(self):
+        self.finish("--yes", "--timeout=120")
+        for name in set(self.new.names()) - set(self.new.names("signer")):
+            eventually(lambda name=name: self.format(name) == FORMAT, 120)
+
+    def format(self, name):
+        with self.catalog(name) as catalog:
+            return catalog.view().format
 
     def wait_migrated(self):
         for name in set(self.new.names()) - set(self.new.names("signer")):  # which has no catalog
@@ -62,9 +73,9 @@ class Upgrading:
         with closing(Catalog(self.new.data(name) / "catalog")) as catalog:
             yield catalog
 
-    def stage(self, name, format=FORMAT):
+    def stage(self, name):
         with self.catalog(name) as catalog:
-            return stage_of(catalog.view(), format)
+            return stage_of(catalog.view())
 
     def tell(self, advisories):
         """Return once the feed has been acted on, and the mirrors have the result."""
@@ -76,9 +87,9 @@ class Upgrading:
         eventually(lambda: len({it.get("version") for it in self.old.status()["nodes"]}) == 1)
 
 
-def stage_of(view, format=FORMAT):
+def stage_of(view):
     """The pass that the migration is in: None before it, and empty after it."""
-    return None if view.format < format else (view.setting(*PROGRESS) or b"")[:1]
+    return None if view.format < PREVIOUS_FORMAT else (view.setting(*PROGRESS) or b"")[:1]
 
 
 @contextmanager

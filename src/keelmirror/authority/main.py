@@ -108,7 +108,7 @@ class Authority:
         self.catalog_writer, self.config = catalog_writer, config
         self.links = Links(catalog_writer, settings, caller, dialback.pool)
         self.member = member = Member(catalog_writer, self.links, caller)
-        self.dialback, dialback.shows_token = dialback, self.links.shows_token
+        self.dialback = dialback
         self.guard = HistoryCheck(member, partial(self.links.broadcast, links.GUARD))
         self.origin = OriginStore(catalog_writer, Path(config.dir), config.stores)
         self.copier = Copier(self.origin, caller, settings, member.status)

@@ -18,7 +18,7 @@ from keelmirror.catalog.failures import CATALOG_FAILURES, may_be_damage
 from keelmirror.catalog.pipeline import Pipeline, Workers
 from keelmirror.catalog.store import copy_rows, make_current, new_generation, put_head
 from keelmirror.catalog.tables import (
-    FORMAT,
+    ROW_FORMAT,
     Derived,
     Row,
     Tables,
@@ -33,7 +33,7 @@ from keelmirror.catalog.view import View
 from keelmirror.disk import format_of, seal, unseal
 from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify import merkle
-from keelmirror.verify.leaves import KEY_BYTES
+from keelmirror.verify.leaves import FORMAT, KEY_BYTES
 from keelmirror.verify.records import Changes, Record, decode_delta
 
 PART_LEAVES = 2000
@@ -66,7 +66,7 @@ def _build(
         row = merkle.merge(None, [*rows], nodes.append)
         if (trie := pending.get(number)) and trie.rows:
             row += trie.hash
-            waiting.append((number, seal(FORMAT, trie.encoded)))
+            waiting.append((number, seal(ROW_FORMAT, trie.encoded)))
         buckets.append((number, row))
     return {merkle.bucket_of(number): hash_of(row) for number, row in buckets}, [
         (tables.leaves, [stored(*row) for row in leaves]),

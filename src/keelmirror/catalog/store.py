@@ -20,7 +20,7 @@ from keelmirror.catalog import top
 from keelmirror.catalog.backlog import DIRECT_ROWS, SLICES, split
 from keelmirror.catalog.buckets import PendingTrie, check_order, hash_of, split_pending
 from keelmirror.catalog.tables import (
-    FORMAT,
+    ROW_FORMAT,
     Derived,
     Row,
     Tables,
@@ -35,7 +35,7 @@ from keelmirror.catalog.tables import (
     stored,
     version_key,
 )
-from keelmirror.catalog.view import View
+from keelmirror.catalog.view import FORMAT_SETTING, View
 from keelmirror.disk import (
     format_of,
     keep_room,
@@ -48,12 +48,15 @@ from keelmirror.disk import (
 from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import (
+    FORMAT,
     RELEASE_BYTES,
     TOMBSTONES,
     Collision,
     Entry,
+    Setting,
     Tombstone,
     decode_leaves,
+    setting_key,
 )
 from keelmirror.verify.merkle import REF_BYTES
 from keelmirror.verify.records import Changes, Record, decode_delta
@@ -64,6 +67,7 @@ KEPT_DELTA_BYTES = 256 << 20
 UPGRADE_ROWS = 10_000
 LOCK_FILE_BYTES = 68 << 10  # a header, and 64 bytes for each of 1,024 readers
 _COLLISION_TAG = Collision.__struct_config__.tag
+_FORMAT_KEY = setting_key(*FORMAT_SETTING)
 _TOMBSTONE_TAG = Tombstone.__struct_config__.tag
 
 
@@ -127,13 +131,21 @@ def restore_link(folder: Path) -> bool:
     return bool(generation)
 
 
+def _stated_format(txn: Any, tables: Tables) -> int:
+    """A node can go back to the previous release for as long as that can read every leaf."""
+    row = txn.get(_FORMAT_KEY, db=tables.leaves)
+    leaves = decode_leaves(checked(_FORMAT_KEY, row)) if row else []
+    settings = (it for it in leaves if type(it) is Setting)
+    return next((int(it.value) for it in settings if (it.group, it.name) == FORMAT_SETTING), 1)
+
+
 def put_head(txn: Any, tables: Tables, record: Record, mark: bytes, beat: bytes | None) -> None:
-    encoded = seal(FORMAT, msgspec.msgpack.encode(record))
+    encoded = seal(max(_stated_format(txn, tables), ROW_FORMAT), msgspec.msgpack.encode(record))
     txn.put(b"record", encoded, db=tables.meta)
-    txn.put(b"mark", seal(FORMAT, mark), db=tables.meta)
+    txn.put(b"mark", seal(ROW_FORMAT, mark), db=tables.meta)
     txn.put(version_key(record.version), encoded, db=tables.records)
     if beat:
-        txn.put(version_key(record.version), seal(FORMAT, beat), db=tables.beats)
+        txn.put(version_key(record.version), seal(ROW_FORMAT, beat), db=tables.beats)
 
 
 def reset(folder: Path) -> None:
@@ -193,7 +205,7 @@ def upgrade(folder: Path) -> None:
     with env, env.begin(write=True) as txn:
         head = txn.get(b"record", b"", tables.meta)
         record = unseal(FORMAT, head, "the catalog")
-        if format_of(head) == FORMAT:
+        if format_of(head) >= ROW_FORMAT:
             return
         if format_of(head) < 2:
             add_sums(txn, tables, txn.cursor(tables.digests).iternext(values=False))
@@ -201,7 +213,7 @@ def upgrade(folder: Path) -> None:
             leaves = ((key, checked(key, row)) for key, row in txn.cursor(tables.leaves))
             while some := list(islice(leaves, UPGRADE_ROWS)):
                 put_keys(txn, tables.bundlers, Derived(some).bundlers)
-        txn.put(b"record", seal(FORMAT, record), db=tables.meta)
+        txn.put(b"record", seal(ROW_FORMAT, record), db=tables.meta)
 
 
 class Catalog:
@@ -280,8 +292,8 @@ class Draft:
         self._index(derived.digests)
         for table, keys in derived.small_indexes(tables, self.record.version):
             put_keys(txn, table, keys)
-        txn.put(version, seal(FORMAT, delta), db=tables.deltas)
-        txn.put(version, seal(FORMAT, b"".join(key for key, _ in buckets)), db=tables.touched)
+        txn.put(version, seal(ROW_FORMAT, delta), db=tables.deltas)
+        txn.put(version, seal(ROW_FORMAT, b"".join(key for key, _ in buckets)), db=tables.touched)
         put_head(txn, tables, self.record, self._mark, None)
 
     def _replace_pending(self, pending: dict[bytes, PendingTrie]) -> list[bytes]:
@@ -291,7 +303,7 @@ class Draft:
             if old := cursor.pop(number):
                 earlier += PendingTrie(unseal(FORMAT, old, "the catalog")).digests()
             if new.rows:
-                cursor.put(number, seal(FORMAT, new.encoded))
+                cursor.put(number, seal(ROW_FORMAT, new.encoded))
         return earlier
 
     def _merge(self, changes: Changes, pending: dict[bytes, PendingTrie]) -> list[Row]:
@@ -321,7 +333,7 @@ class Draft:
         put_digests(txn, tables, direct + split(due))
         if waiting:
             key = version_key(version)
-            txn.put(key, seal(FORMAT, b"".join([key, *waiting])), db=tables.backlog)
+            txn.put(key, seal(ROW_FORMAT, b"".join([key, *waiting])), db=tables.backlog)
         oldest = txn.cursor(tables.backlog)
         while oldest.first() and int.from_bytes(oldest.key()) <= version - SLICES:
             oldest.delete()
@@ -343,7 +355,7 @@ class Draft:
                 yield from islice(allowed, 1)
 
     def keep_beat(self, version: int, beat: bytes) -> None:
-        self._txn.put(version_key(version), seal(FORMAT, beat), db=self._tables.beats)
+        self._txn.put(version_key(version), seal(ROW_FORMAT, beat), db=self._tables.beats)
 
     def commit(self, mark: bytes | None = None) -> None:
         """Durable on return. The mark is stored with it, for the owner to read back."""

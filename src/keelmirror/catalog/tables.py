@@ -25,7 +25,7 @@ from keelmirror.verify.leaves import (
     encode_value,
 )
 
-FORMAT = 5
+ROW_FORMAT = 5  # the layout of the tables, which format 6 has not changed
 DIGEST_HINT = 8  # how much of a digest the index keeps; the entry confirms the rest
 INDEX_ROW = DIGEST_HINT + KEY_BYTES
 SUM_BYTES = 2  # rows of the index that start with the same such bytes share a checksum

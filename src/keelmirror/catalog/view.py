@@ -14,7 +14,6 @@ from keelmirror.catalog.backlog import Backlog, split
 from keelmirror.catalog.buckets import PendingTrie, hash_of
 from keelmirror.catalog.tables import (
     DIGEST_HINT,
-    FORMAT,
     INDEX_ROW,
     SUM_BYTES,
     Row,
@@ -29,6 +28,7 @@ from keelmirror.disk import format_of, unseal
 from keelmirror.errors import BadAnswer, Damaged
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import (
+    FORMAT,
     KEY_BYTES,
     RELEASE_BYTES,
     TOMBSTONES,

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import click
 
 from keelmirror.cli.access import second_person, sign_in
+from keelmirror.cli.finish_upgrade import finish_upgrade
 from keelmirror.cli.joining import join_token
 from keelmirror.cli.oldest_client import oldest_client
 from keelmirror.cli.options import FILE, FOLDER, dir_option, timeout_option, was_given
@@ -283,6 +284,7 @@ def resend(**where: Any) -> None:
     say(f"The authority has every setting. {_in_force(operator)}")
 
 
+admin.add_command(finish_upgrade)
 admin.add_command(join_token)
 admin.add_command(sign_in)
 admin.add_command(oldest_client)

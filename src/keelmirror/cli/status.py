@@ -10,8 +10,11 @@ from keelmirror.cli.members import current_config
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.report import Failure, count, finish, say, table
 from keelmirror.errors import Cause, inert
-from keelmirror.node.health import STORES_DIFFER, Health, survey
+from keelmirror.node.health import STORES_DIFFER, Health, catalog_format, survey
+from keelmirror.verify.leaves import FORMAT
 from keelmirror.wire.incidents import utc
+
+UNFINISHED = "The previous release still works here, until `keel admin finish-upgrade`."
 
 
 @click.command()
@@ -57,6 +60,7 @@ def _lines(health: Health, asked_replicas: bool) -> list[str]:
         f"Age of the newest beat: {_age(health.beat_age) or 'no beat'}. Root expires: {expires}.",
         *([f"Machines that fetched in the last day: {', '.join(machines)}."] if machines else []),
         *_stores(health),
+        *([UNFINISHED] if 0 < catalog_format(health.nodes) < FORMAT else []),
         *(f"warning: {warning}" for warning in health.warnings),
     ]
 

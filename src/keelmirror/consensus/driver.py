@@ -224,11 +224,6 @@ class ReplicatedLog:
             await self._changed.wait()
         raise UnknownFate("the leader was replaced or failed before it could confirm the write")
 
-    def resign(self) -> None:
-        if self._replica:
-            self._replica.resign(self._now())
-            self._flush()
-
     def hand_over(self, peer: int) -> bool:
         done = bool(self._replica and self._replica.hand_over(peer, self._now()))
         self._flush()

@@ -7,11 +7,13 @@ from contextlib import suppress
 from statistics import median_high
 
 import msgspec
+from packaging.version import InvalidVersion, Version
 
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.errors import TOO_OLD, BadAnswer
 from keelmirror.trust.tokens import auditing_token, reading_token
 from keelmirror.verify.beats import lifetime_ms, period
+from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.census import CENSUS, SAMPLE, Census
 from keelmirror.wire.http import Caller
@@ -20,6 +22,7 @@ from keelmirror.wire.messages import STATUS, Status, decode
 STRAGGLER_SECONDS = 3  # how long to wait for the other nodes, once one has answered
 LATE_PERIODS = 3
 UNSAID_SOFTWARE = "before 0.3.0"
+FIRST_READERS = {FORMAT: Version("0.6.0.dev0"), PREVIOUS_FORMAT: Version("0.5.0")}
 MAX_WARNINGS, MAX_WARNING = 100, 2000  # of one node, and characters of one
 DAY = 86400
 WARNING_DAYS = 90  # before the root or a certificate expires
@@ -42,6 +45,7 @@ class NodeHealth(msgspec.Struct):
     disk: str | None = None  # a replica's: current, unproven, old or empty
     stores: dict[str, bool] = {}  # a replica's: whether each object store works for it
     store_backlog: int = 0
+    format: int | None = None  # of its catalog
 
 
 class Health(msgspec.Struct):
@@ -53,6 +57,19 @@ class Health(msgspec.Struct):
     warnings: list[str]
     machines: dict[str, int] = {}  # that have fetched in the last day, by their software
     last_fetched: dict[str, int] = {}  # when, of each software whose count is exact
+
+
+def format_read_by(software: str) -> int:
+    """The latest format of the catalog, or 0 for a release that cannot run beside this one."""
+    with suppress(InvalidVersion):
+        return next((it for it, first in FIRST_READERS.items() if Version(software) >= first), 0)
+    return 0
+
+
+def catalog_format(nodes: Sequence[NodeHealth]) -> int:
+    """By the replicas' word if they were asked. 0 if nobody says."""
+    replicas = [it for it in nodes if it.role == "authority"]
+    return max((it.format or 0 for it in replicas or nodes), default=0)
 
 
 def read_status(raw: bytes) -> Status:
@@ -163,8 +180,7 @@ def assess(
         node.serving = answer.serving
         node.state = answer.state or ("serving" if answer.serving else "catching up")
         node.software, node.disk = answer.software or UNSAID_SOFTWARE, answer.disk or None
-        if node.software in (UNSAID_SOFTWARE, "0.3.0"):
-            warnings.append(f"{node.name} {TOO_OLD}")
+        node.format = answer.format or None
         node.stores, node.store_backlog = answer.stores, answer.store_backlog
         if role != "signer":  # which has no catalog
             node.version, node.lag = answer.version, (newest or 0) - answer.version
@@ -175,6 +191,7 @@ def assess(
         if not answer.serving:
             warnings.append(f"{node.name} is not serving yet")
 
+    warnings += _release_warnings(nodes)
     leader = leader_of(known, sum(role == "authority" for role, _ in peers))
     replicas = [node for node in nodes if node.role == "authority"]
     restored = any(it.awaits_restore for it in known if it.role == "authority")
@@ -193,6 +210,16 @@ def assess(
     if expires is not None and (end := _ending(expires, now)):
         warnings.append(f"the root {end}, and installs stop with it: run `keel admin renew-root`")
     return Health(leader, newest, age, expires, nodes, warnings)
+
+
+def _release_warnings(nodes: Sequence[NodeHealth]) -> list[str]:
+    format, warnings = catalog_format(nodes), []
+    for name, software in ((it.name, it.software) for it in nodes if it.software):
+        if not (reads := format_read_by(software)):
+            warnings.append(f"{name} {TOO_OLD}")
+        elif reads < format:
+            warnings.append(f"{name} runs {software}, which cannot read the catalog: upgrade it")
+    return warnings
 
 
 def _way_past_the_absent(replicas: Sequence[NodeHealth]) -> list[str]:

@@ -8,7 +8,6 @@ from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import Packed
 
 MEMBERSHIP = "/v1/membership"  # GET; Replacements
-DIALBACK_FORMAT = 4  # of the catalog. A replica that reads it never needs a peer's whole token
 
 
 class Replacements(Packed, frozen=True):

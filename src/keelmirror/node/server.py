@@ -24,7 +24,6 @@ from keelmirror.node.acceptor import Acceptor
 from keelmirror.node.connections import ConnectionTable, connection_of
 from keelmirror.node.identities import Identities, KeyMayBeNew
 from keelmirror.node.long_answers import stream_from
-from keelmirror.node.membership import DIALBACK_FORMAT
 from keelmirror.node.open_answers import JUDGE_SECONDS, OpenAnswers
 from keelmirror.node.private_names import opened, secrets_of
 from keelmirror.node.process import run_until_signal
@@ -83,7 +82,7 @@ def grant_of(signed_catalog: SignedCatalog, token: str, known_id: str = "") -> G
         grant = Grant(f"node:{it.peer.name}", ("read", "node"))
     if not (grant and grant.scopes) or _has_expired(signed_catalog, grant):
         return None
-    if "replica" in grant.scopes and identity == shown and view.format >= DIALBACK_FORMAT:
+    if "replica" in grant.scopes and identity == shown:
         token = auditing_token(token)  # a machine that was stolen under 0.4.0 has seen the whole
     return narrowed(grant, token)
 
@@ -258,6 +257,7 @@ class Server:
             config.name, self.role, config.region, self.serving(), version, index, dated, expires
         )
         status.software = __version__
+        status.format = view.format if len(view := self.signed_catalog.view()) else 0
         status.certificate_expires = self._certificate_expires
         if shutil.disk_usage(config.dir).free < FULL_BYTES:
             status.warnings.append(f"its disk is full: make room in {config.dir}")

@@ -10,7 +10,8 @@ from tuf.api import metadata
 
 from keelmirror.trust.signing import SigningKey
 from keelmirror.verify.beats import Beat
-from keelmirror.verify.roots import SIGNERS_FIELD, Root
+from keelmirror.verify.leaves import FORMAT
+from keelmirror.verify.roots import FORMAT_FIELD, SIGNERS_FIELD, Root
 
 ROOT_LIFETIME = timedelta(days=365)
 
@@ -49,6 +50,8 @@ def make_root(
     expires = (datetime.now(UTC) + lifetime).replace(microsecond=0)
     version = previous.version + 1 if previous else 1
     extra: dict[str, Any] = {"x-keel": previous.cluster if previous else secrets.token_hex(16)}
+    if not previous:
+        extra[FORMAT_FIELD] = FORMAT
     if signers:
         extra[SIGNERS_FIELD] = [sorted(key.hex() for key in region) for region in signers]
     root = metadata.Root(version, expires=expires, unrecognized_fields=extra)

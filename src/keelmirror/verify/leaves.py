@@ -16,7 +16,8 @@ import msgspec
 
 from keelmirror.native import twinned
 
-FORMAT: Final = 5  # of the catalog. Every beat names it, and a reader refuses a later one
+FORMAT: Final = 6  # of the catalog. Every beat names it, and a reader refuses a later one
+PREVIOUS_FORMAT: Final = 5  # which an upgraded cluster keeps until `keel admin finish-upgrade`
 PROJECT_BYTES = 12
 RELEASE_BYTES = 18
 KEY_BYTES = 24

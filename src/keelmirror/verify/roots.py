@@ -13,6 +13,7 @@ from keelmirror.errors import BadAnswer
 MAX_ROOT_BYTES = 64 << 10
 TUF_SETTINGS = "tuf"  # the catalog's group for N.root.json and N.targets.json, from N = 2 on
 SIGNERS_FIELD = "x-keel-signers"  # of a root: the time signers' keys, in one list for each region
+FORMAT_FIELD = "x-keel-format"  # of a first root, since 0.6.0: its catalog's first format
 
 
 def canonical(document: dict[str, Any]) -> bytes:
@@ -50,6 +51,7 @@ class _Signed(msgspec.Struct):
         name="x-keel"
     )
     signers: list[list[str]] = msgspec.field(name=SIGNERS_FIELD, default=[])
+    first_format: int = msgspec.field(name=FORMAT_FIELD, default=0)
 
     def publics(self, role: str) -> dict[bytes, str]:
         return {bytes.fromhex(self.keys[id].keyval["public"]): id for id in self.roles[role].keyids}
@@ -79,6 +81,7 @@ class Root:
         self.ancestors: tuple[bytes, ...] = ()  # from the configured one, oldest first
         self.cluster: Final = signed.cluster  # the same in all roots of one cluster
         self.version: Final = signed.version
+        self.first_format: Final = signed.first_format
         self.expires_ms: Final = int(signed.expires.timestamp() * 1000)
         self.threshold: Final = signed.roles["timestamp"].threshold
         if not len(self.key_ids) / 2 < self.threshold <= len(self.key_ids):

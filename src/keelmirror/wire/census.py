@@ -1,17 +1,32 @@
 """Counting machines by their software, in a size that does not grow with their number."""
 
 from collections.abc import Iterable
+from hashlib import blake2b
 from typing import ClassVar
 
 from keelmirror.verify.leaves import Packed
 
 CENSUS = "/v1/census"  # GET; Census
 TOKEN_CENSUS = CENSUS + "/token"  # GET, with ?name=; a TokenCensus of that one
+MACHINE_NAMES = CENSUS + "/names"  # POST; MachineNames, both ways
 OLDEST_CLIENT_SETTING = "oldest-client"  # the first release that may install, or null
 SAMPLE = 512
 HASHES = 1 << 64
 
 Sample = dict[int, int]  # when each machine was last seen, by the hash of its name
+
+
+def machine_hash(name: str) -> int:
+    return int.from_bytes(blake2b(name.encode(), digest_size=8).digest())
+
+
+class MachineNames(Packed, frozen=True):
+    """By their hashes. To ask, send empty names."""
+
+    names: dict[int, str]
+
+    def verified(self) -> dict[int, str]:
+        return {key: name for key, name in self.names.items() if machine_hash(name) == key}
 
 
 class Census(Packed, frozen=True):

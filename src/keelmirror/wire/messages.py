@@ -161,6 +161,7 @@ class Status(msgspec.Struct, omit_defaults=True):
     stocked: int = 0  # the same, without waiting for the count that follows each start
     shortfall: Shortfall | None = None  # instead of `whole`
     software: str = ""  # its release; those before 0.3.0 do not say
+    format: int = 0  # of its catalog, unless that is empty. Since 0.6.0
     disk: str = ""  # a replica's: current, unproven, old or empty
     awaits_restore: bool = False  # a replica's: a peer has been restored, and has yet to go on
     stores: dict[str, bool] = {}  # a replica's: whether each object store works for it

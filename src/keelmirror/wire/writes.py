@@ -1,12 +1,12 @@
 """What is said to the authority when writing."""
 
-from typing import Annotated, Literal
+from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.beats import Count
-from keelmirror.verify.leaves import Blob, Entry, HoldSource, Range, State, Strict
+from keelmirror.verify.leaves import FORMAT, Blob, Entry, HoldSource, Range, State, Strict
 from keelmirror.verify.seals import Announcement
 
 LEADER = "/v1/leader"  # GET; Lead, or status 503 from a replica that does not lead
@@ -33,12 +33,23 @@ MAX_LISTED = 1000  # of the files, the problems and the stops in an Outcome
 NOTHING_SEEN = 1  # the version of the empty catalog
 PROMPT_SECONDS = 1.0  # a version that a command learns within this counts as that of its start
 MAX_PARTS, MAX_VARIANTS = 1000, 256
+NO_UPGRADED_MAJORITY = "the leader and a majority of the replicas must run this release first"
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Reason = Annotated[str, msgspec.Meta(max_length=MAX_REASON)]
 
 
 class Op(Strict, frozen=True, tag=True):
     """One change. Sending it twice does no more than sending it once."""
+
+    # If only the newest format can hold it: what users call it. It is refused until that begins.
+    new_feature: ClassVar[str] = ""
+
+    @classmethod
+    def too_early(cls) -> str:
+        return (
+            f"{cls.new_feature} needs format {FORMAT} of the catalog, which has not begun"
+            "\nnext: upgrade every node and machine, and run `keel admin finish-upgrade`"
+        )
 
 
 class Publish(Op, frozen=True):
@@ -53,10 +64,13 @@ class Publish(Op, frozen=True):
 class PublishBeside(Publish, frozen=True):
     """Add the company's own build to an upstream's project, which stays that upstream's."""
 
+    new_feature = "--beside-upstream"  # an intake node of 0.5.0 would hold the file as removed
+
 
 class GiveBack(Op, frozen=True):
     """Let upstream supply an internal project's name. Its files stay beside upstream's."""
 
+    new_feature = "`keel give-back`"
     ecosystem: str
     project: str
 
@@ -131,6 +145,12 @@ class Set(Op, frozen=True):
     group: str
     name: str
     value: bytes
+
+
+class FinishUpgrade(Op, frozen=True):
+    """Take the catalog to a format, after which no earlier release can read it."""
+
+    format: int
 
 
 class SignIn(Op, frozen=True):
@@ -284,6 +304,7 @@ AnyOp = (
     | Tag
     | Notice
     | Set
+    | FinishUpgrade
     | SignIn
     | SignOut
     | IntakeOp
@@ -368,9 +389,6 @@ class Outcome(msgspec.Struct, frozen=True):
     only_held: list[int] = []  # unlisted revocations of images, which are holds instead
     unread: list[tuple[int, str]] = []  # ops, with an upstream's image that may have more in it
     unread_bytes: list[Unread] = []  # the first thousand
-    # Commands of 0.4.0 ask for the ages of the latest decisions, by version, in an empty preview.
-    decided: list[tuple[int, float]] = []
-    least_ages: list[tuple[int, float]] = []
 
 
 class Missing(msgspec.Struct, frozen=True):

@@ -28,13 +28,12 @@ from keelmirror.disk import locked, make_folders, replace_file
 from keelmirror.errors import Damaged, KeelError
 from keelmirror.node.feed import load_catalog
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
-from keelmirror.verify.leaves import Blob
+from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT, Blob
 from keelmirror.verify.roots import Root
 from keelmirror.wire import messages, writes
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.http import Caller
 
-FORMAT = 5
 LABEL = "keel-backup"
 ORIGIN = "origin.json"
 RETRY_SECONDS = 2
@@ -56,7 +55,7 @@ class Backup(NamedTuple):
     bytes: int
 
 
-def _label(config: NodeConfig, format: int = FORMAT) -> bytes:
+def _label(config: NodeConfig, format: int) -> bytes:
     return f"format {format}, cluster {Root(config.root.encode()).cluster}\n".encode()
 
 
@@ -75,7 +74,7 @@ async def backup(config: NodeConfig, folder: Path) -> Backup:
     """
     make_folders(folder)
     if all(it.name == "lost+found" for it in folder.iterdir()):
-        replace_file(folder / LABEL, _label(config))
+        replace_file(folder / LABEL, _label(config, PREVIOUS_FORMAT))
     elif not (folder / LABEL).exists():
         raise KeelError(f"{folder} is not a backup of this cluster, nor empty")
     _check_label(config, folder)
@@ -110,6 +109,7 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
 
     view = writer.view()
     version, tombstones = view.version, list(view.tombstones())
+    label = _label(config, max(view.format, PREVIOUS_FORMAT))
     last_write = next((key for _, key in view.acts(before=version_key(version + 1))), b"")
     writer.membership.follow(view)
     replicas = [*writer.membership.moved.values()]
@@ -118,7 +118,7 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
     buckets = [each.bucket for each in config.stores]
     noted = _Origin(replicas, buckets, version, last_write)
     replace_file(folder / ORIGIN, msgspec.json.encode(noted))
-    replace_file(folder / LABEL, _label(config))
+    replace_file(folder / LABEL, label)
     store.make_current(source.rename(kept / source.name))
     await origin.guarded.erase(tombstones)
     if lacking.files:

@@ -18,7 +18,7 @@ class Editor:
         self.plan = DeltaPlan(catalog.view(), root, 0)
 
     def catch_up(self) -> None:
-        """Finish its sweeps, and bring it to this release's format."""
+        """Finish its sweeps, and its migration."""
         self._finish(self.plan.left_over())
         for _, steps in deferral.interrupted(self.plan.view):
             self.take(steps)

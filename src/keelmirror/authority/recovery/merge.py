@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from keelmirror.authority.recovery import merged_holds, merged_images, merged_values
 from keelmirror.authority.recovery.editor import Editor
 from keelmirror.authority.recovery.merged_values import Histories
-from keelmirror.authority.rules import logins, own_builds, sparing
+from keelmirror.authority.rules import logins, migration, own_builds, sparing
 from keelmirror.authority.rules.marking import active, add, dropped, free_former, mark, sweep
 from keelmirror.authority.rules.overlay import Overlay, same_name
 from keelmirror.authority.rules.reservations import RESERVED
@@ -35,6 +35,7 @@ from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.trust.policy import SIGN_IN_SETTING
 from keelmirror.verify.leaves import (
+    PREVIOUS_FORMAT,
     PROJECT_BYTES,
     RELEASE_BYTES,
     AuditEvent,
@@ -108,7 +109,7 @@ def merge(ours: Editor, theirs: Editor, merged: Merged) -> None:
 
 
 class Merge:
-    """Adds to ours what only theirs knows. Both must be in this release's format.
+    """Adds to ours what only theirs knows. Both must have been migrated.
 
     spec/consensus.md has the rule. No stop is lost but by its own release, nothing is revoked that
     neither has revoked, and any other value goes to the history that changed it last.
@@ -125,7 +126,14 @@ class Merge:
         """Each is planned as it is read, so save all the steps of one before reading the next."""
         stages = self._leaves, self._parts, self._decided_files, self._audit_log
         first = chain(self._sources(), self._unseen_versions(), self._unseen_holds())
+        first = chain(self._format(), first)
         return [chain(first, self._unread_variants()), *(stage() for stage in stages)]
+
+    def _format(self) -> Iterator[Edit]:
+        """If their history has finished an upgrade, no older release may read what comes of it."""
+        with self._ours() as view:
+            if (theirs := self._theirs.plan.view.format) > max(view.format, PREVIOUS_FORMAT):
+                yield Edit(partial(migration.set_format, format=theirs))
 
     def _unseen_holds(self) -> Iterator[Edit]:
         """End our exemptions within a person's hold that only their history knows."""

@@ -9,13 +9,11 @@ belongs to it. The session token is good at that one process, while the caller's
 import asyncio
 import secrets
 from collections import defaultdict
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from aiohttp import web
 
-from keelmirror.errors import BadAnswer
-from keelmirror.node.membership import DIALBACK_FORMAT
+from keelmirror.errors import TOO_OLD, BadAnswer
 from keelmirror.node.server import GRANT, bearer_token, read_message
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.trust.tokens import auditing_token, reading_token, token_id
@@ -29,7 +27,6 @@ CONFIRM = "/v1/dialback/confirm"  # POST; Session
 PATIENCE = 3
 UNKNOWN_THERE = "it refuses this replica's token: is a node.toml out of date?"
 UNKNOWN_HERE = "it runs, but has not called with a valid token: is a node.toml out of date?"
-NOT_YET = "it runs 0.4.0 or earlier, and has not called this replica"
 
 
 class Session(Packed, frozen=True):
@@ -53,8 +50,6 @@ class Dialback:
         self.pool = RoutedPool(config.ca, caller.showing(reading_token), self._addresses, peers)
         self.caller = caller.through(self.pool).using(self)  # for present addresses
         self._caller = self.caller.showing(reading_token, to_replicas=True)
-        # Whether the replica of that number runs 0.4.0, and is calling with its own whole token.
-        self.shows_token: Callable[[int], bool] = lambda _: False
         self._sessions: dict[str, str] = {}  # by the peer's URL
         self._detours: dict[str, list[str] | None] = {}  # with the replicas who may have relayed
         self._introducing: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -68,8 +63,6 @@ class Dialback:
     async def token_for(self, url: str) -> str:
         if url not in (addresses := self._addresses()):
             return auditing_token(self._config.token)
-        if self.shows_token(addresses.index(url)) and self._catalog.view().format < DIALBACK_FORMAT:
-            return self._config.token
         async with self._introducing[url]:
             # A relay can read it on loopback, which has no TLS. So it ends with the detour.
             detour = addresses if self.pool.is_relayed(addresses.index(url)) else None
@@ -90,7 +83,7 @@ class Dialback:
         try:
             await self._caller.read(url, INTRODUCE, session, patience=2 * PATIENCE)
         except HttpError as error:
-            why = {401: UNKNOWN_THERE, 403: UNKNOWN_HERE, 404: NOT_YET}.get(error.status)
+            why = {401: UNKNOWN_THERE, 403: UNKNOWN_HERE, 404: f"it {TOO_OLD}"}.get(error.status)
             raise BadAnswer(why or str(error)) from None
         finally:
             del self._open[session.token_id]

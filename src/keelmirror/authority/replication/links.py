@@ -21,10 +21,10 @@ from keelmirror.config import Peer
 from keelmirror.consensus.messages import decode, subject
 from keelmirror.consensus.settings import ReplicaSettings
 from keelmirror.errors import TOO_OLD, BadAnswer
-from keelmirror.node.membership import DIALBACK_FORMAT, MEMBERSHIP, Replacements
-from keelmirror.node.server import GRANT, bearer_token, reply, start_stream
+from keelmirror.node.membership import MEMBERSHIP, Replacements
+from keelmirror.node.server import GRANT, reply, start_stream
 from keelmirror.node.signed_catalog import SignedCatalog
-from keelmirror.verify.leaves import FORMAT
+from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.frames import END, frame, read_frames
 from keelmirror.wire.http import Caller
@@ -61,7 +61,7 @@ class _Outbox:
         self.listener: object = None
         self.heard = asyncio.Event()  # set while the peer listens, with a valid token
         self.reads = 0  # the latest format of the catalog that the peer has said it knows
-        self.too_old = self.whole_token = False
+        self.too_old = False
 
     def add(self, data: bytes) -> None:
         while self.frames and (self.size > QUEUED_BYTES or len(self.frames) >= QUEUED_FRAMES):
@@ -163,16 +163,6 @@ class Links:
         """Of the peers that are in touch."""
         return sum(it.heard.is_set() and it.reads >= format for it in self._outboxes.values())
 
-    def shows_token(self, peer: int) -> bool:
-        """Whether a peer is listening as 0.4.0 does, which takes nothing but a token in turn."""
-        outbox = self._outboxes.get(peer)
-        return bool(
-            outbox
-            and outbox.heard.is_set()
-            and outbox.whole_token
-            and outbox.reads < DIALBACK_FORMAT
-        )
-
     def broadcast(self, kind: int, content: bytes) -> None:
         for peer in self._outboxes:
             self.send(peer, kind, content)
@@ -186,11 +176,11 @@ class Links:
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
         outbox = self._outboxes[self._asker(request)]
-        if not (reads := request.query.get(READS, "")[:5]).isdecimal():
+        reads = request.query.get(READS, "")[:5]
+        if not reads.isdecimal() or int(reads) < PREVIOUS_FORMAT:
             outbox.too_old = True
             raise web.HTTPUpgradeRequired(text=f"the caller {TOO_OLD}")
         outbox.reads, outbox.too_old = int(reads), False
-        outbox.whole_token = bearer_token(request).startswith("keel_")
         outbox.listener = request
         outbox.heard.set()
         try:

@@ -18,7 +18,6 @@ from keelmirror.authority.replication.log_tail import log_path
 from keelmirror.authority.replication.machine import CatalogTrouble, Machine, catalog_trouble
 from keelmirror.authority.replication.sequencer import Sequencer
 from keelmirror.authority.replication.signer import Signer
-from keelmirror.authority.rules.migration import OLDEST_WRITTEN
 from keelmirror.catalog import store
 from keelmirror.catalog.failures import is_exhaustion
 from keelmirror.config import NodeConfig
@@ -249,12 +248,8 @@ class Member:
     async def _lead(self) -> None:
         while True:
             after = await self.log.wait_ready()
-            if not self._may_write():
-                log.warning("giving way, since a majority cannot read this release's format yet")
-                self.log.resign()
-                continue
             self.sequencer = Sequencer(
-                self.catalog_writer, self.log, after.term, self._all_upgraded
+                self.catalog_writer, self.log, after.term, self._is_majority_upgraded
             )
             try:
                 with catalog_trouble():
@@ -263,14 +258,9 @@ class Member:
                 self.sequencer = self._leaving = None
             await asyncio.sleep(0)
 
-    def _all_upgraded(self) -> bool:
-        return self._links.count_readers(FORMAT) == len(self.settings.peers)
-
-    def _may_write(self) -> bool:
+    def _is_majority_upgraded(self) -> bool:
         """An older replica stops at the first entry in a format that it does not know."""
-        with catalog_trouble():
-            upgraded = self.catalog_writer.view().format >= OLDEST_WRITTEN
-        return upgraded or 1 + self._links.count_readers(FORMAT) >= self.settings.majority
+        return 1 + self._links.count_readers(FORMAT) >= self.settings.majority
 
     async def _heal(self, trouble: CatalogTrouble) -> None:
         """Set a damaged catalog aside, so that the log fills it from the other replicas."""

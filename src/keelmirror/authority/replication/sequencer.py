@@ -26,7 +26,7 @@ from keelmirror.errors import KeelError, UnknownFate
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify import beats
-from keelmirror.verify.leaves import FORMAT, setting_key
+from keelmirror.verify.leaves import setting_key
 from keelmirror.verify.records import encode_delta
 from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import ENTRY_FILES, Lead, OpProblem, Ticket
@@ -85,10 +85,9 @@ class Sequencer:
         signed_catalog: SignedCatalog,
         log: ReplicatedLog,
         term: int,
-        all_upgraded: Callable[[], bool] = lambda: False,
+        is_majority_upgraded: Callable[[], bool] = lambda: True,
     ) -> None:
-        """`all_upgraded`: whether every replica reads this release's format."""
-        self._all_upgraded = all_upgraded
+        self.is_majority_upgraded = is_majority_upgraded
         self.signed_catalog, self.log, self.term = signed_catalog, log, term
         self._urgent: dict[WriteJob, asyncio.Event] = {}
         self._others: dict[WriteJob, asyncio.Event] = {}
@@ -250,8 +249,6 @@ class Sequencer:
         # Urgent jobs do not wait for others' work as well, but only every second entry is theirs.
         self._urgent_alone = bool(self._urgent) and not self._urgent_alone
         queues = [self._urgent] if self._urgent_alone else [self._urgent, self._others]
-        if migration.written_format(plan) < FORMAT and self._all_upgraded():
-            migration.set_format(plan)
         if migration.blocks_writes(plan):
             _take_part(plan, self._upkeep)
             for job in (*self._urgent, *self._others):
@@ -281,7 +278,7 @@ class Sequencer:
             log.save()
         lifetime = beats.lifetime_ms(self.signed_catalog.config.max_age)
         delta = encode_delta(plan.changes) if plan.changes else b""
-        payload = Payload(migration.written_format(plan), lifetime, delta)
+        payload = Payload(plan.format, lifetime, delta)
         await self.log.propose(encode(payload), after)
         if storing or any(job.deferral for job, _, _ in included):
             self.put_off_storing()
@@ -348,7 +345,7 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
             staged_publishes.clear(plan, job.reservation.name)
         if job.problem:
             unmark_projects(plan, job.reservation.projects if start else ())
-        elif migration.written_format(plan) == FORMAT:  # an older leader would clear no mark
+        else:
             job.marks = job.marks or UnfinishedMarks(job.reservation.name, job.steps)
             job.marks.update(plan, start, job.taken)
     if failed:

@@ -26,6 +26,7 @@ from keelmirror.authority.rules.steps import (
     TagStep,
 )
 from keelmirror.authority.rules.unshared import ALL_VERSIONS
+from keelmirror.catalog.view import FORMAT_SETTING
 from keelmirror.config import DATE_SUFFIX, MIRRORS_SETTING, SECOND_PERSON_SETTING, Peer
 from keelmirror.node.audit_log import subject
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
@@ -201,6 +202,8 @@ def _setting(op: Set) -> str:
         if not grant.scopes:
             return f"token {grant.name} withdrawn"
         return f"token {_rights(grant)}"
+    if (op.group, op.name) == FORMAT_SETTING:
+        return f"the upgrade is finished: format {op.value.decode()}"
     if op.name == SECOND_PERSON_SETTING:
         return f"a second person above: {op.value.decode()}"
     if op.name == OLDEST_CLIENT_SETTING:

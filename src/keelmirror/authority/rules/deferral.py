@@ -14,6 +14,7 @@ from keelmirror.authority.rules import migration, stopping
 from keelmirror.authority.rules.auditing import AuditLog
 from keelmirror.authority.rules.marking import DEFERRALS
 from keelmirror.authority.rules.overlay import Overlay, Tally, digests_of
+from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.steps import Edit, Restate, Step, StopStep
 from keelmirror.authority.rules.survey import PlainTarget
 from keelmirror.catalog.view import View
@@ -121,7 +122,7 @@ class Deferral:
         ops = [self._ops[at] for at in positions if self.waiting.pop(at, None)]
         return [StopStep(op, target := parse_target(op.target), target.prefix) for op in ops]
 
-    def advance(self, plan: Overlay, log: AuditLog, who: str) -> list[Step]:
+    def advance(self, plan: DeltaPlan, log: AuditLog, who: str) -> list[Step]:
         """Add a part, after which the plan must take nothing else. Returns steps to take next."""
         steps = []
         while self._unlogged:
@@ -145,7 +146,7 @@ class Deferral:
         if plan.changes:
             self._checked = plan.version
             if not len(plan.view):
-                migration.set_format(plan)
+                migration.set_format(plan, plan.format)
         return steps
 
     def _save_tombstones(self, plan: Overlay, log: AuditLog) -> None:

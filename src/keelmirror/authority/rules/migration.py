@@ -1,4 +1,4 @@
-"""Bringing a catalog to this release's format, by ordinary deltas that a new leader can resume.
+"""Bringing an old catalog to format 5, by ordinary deltas that a new leader can resume.
 
 Writes wait for a first pass, which changes no file's state. For format 1 it gives each hold its
 owner. For format 2 it keeps files held that are published here, which advisories now spare. Format
@@ -6,25 +6,23 @@ owner. For format 2 it keeps files held that are published here, which advisorie
 revoked attachments, and conceals the audit log. A last pass, also beside writes, passes on to the
 bytes each revocation that awaits a second person, which 0.4.0 did not.
 
-Format 4 needs no conversion, so a leader goes on writing it until every replica reads the new one.
+The previous release reads the result. Only `keel admin finish-upgrade` goes on to format 6.
 """
 
 import os
 from collections.abc import Iterable, Iterator
 from itertools import groupby
-from typing import cast
 
 from msgspec.structs import astuple, replace
 
 from keelmirror.authority.rules.marking import active, sweep
 from keelmirror.authority.rules.overlay import Overlay
-from keelmirror.authority.rules.payload import Format
 from keelmirror.authority.rules.stopping import with_hold
 from keelmirror.catalog.view import FORMAT_SETTING
 from keelmirror.config import CLUSTER_SETTINGS, SECOND_PERSON_SETTING
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
-    FORMAT,
+    PREVIOUS_FORMAT,
     PROJECT_BYTES,
     RELEASE_BYTES,
     AuditEvent,
@@ -43,7 +41,6 @@ from keelmirror.verify.leaves import (
 )
 from keelmirror.wire.writes import ENTRY_FILES
 
-OLDEST_WRITTEN = 4  # of the formats. An earlier catalog is converted before any write
 PROGRESS = "catalog", "migration"  # the setting with the pass, and the key at which it goes on
 KEEPING = "catalog", "migration from 2"  # the key at which its pass goes on
 KEEPING_FILE = "catalog", "migration from 2, file"  # and the file, if that key's project has it
@@ -82,23 +79,17 @@ def blocks_writes(plan: Overlay) -> bool:
 
 
 def _is_older(plan: Overlay) -> bool:
-    return len(plan.view) > 0 and plan.view.format < OLDEST_WRITTEN
+    return len(plan.view) > 0 and plan.view.format < PREVIOUS_FORMAT
 
 
-def written_format(plan: Overlay) -> Format:
-    """The format that a node must know to apply this plan."""
-    stated = int(plan.setting(*FORMAT_SETTING) or 1)
-    return cast(Format, stated) if stated >= OLDEST_WRITTEN else FORMAT
+def set_format(plan: Overlay, format: int) -> None:
+    plan.put_setting(*FORMAT_SETTING, b"%d" % format)
 
 
-def set_format(plan: Overlay) -> None:
-    plan.put_setting(*FORMAT_SETTING, b"%d" % FORMAT)
-
-
-def advance(plan: Overlay) -> bool:
+def advance(plan: Overlay, format: int) -> bool:
     """Do one version's worth. Returns whether more is left."""
     if is_due(plan):
-        return _convert_format(plan) or _may_have_old_proposals(plan)
+        return _convert_format(plan, format) or _may_have_old_proposals(plan)
     return _may_have_old_proposals(plan) and _spread_proposals(plan)
 
 
@@ -118,10 +109,10 @@ def _spread_proposals(plan: Overlay) -> bool:
     return False
 
 
-def _convert_format(plan: Overlay) -> bool:
+def _convert_format(plan: Overlay, format: int) -> bool:
     if plan.view.format == 2 and _keep_published_held(plan):
         return True
-    set_format(plan)
+    set_format(plan, format)
     if not (progress := _progress(plan)):
         return False
     stage, full = progress[:1], plan.files + len(plan.changes) + ENTRY_FILES

@@ -7,7 +7,7 @@ from keelmirror.consensus.messages import START, Position
 from keelmirror.verify.leaves import Packed
 from keelmirror.wire.messages import decode
 
-Format = Literal[1, 2, 3, 4, 5]
+Format = Literal[1, 2, 3, 4, 5, 6]
 
 
 class Payload(Packed, frozen=True):

@@ -1,5 +1,7 @@
 """The next delta: what each step of a write changes, or why it may not."""
 
+from typing import cast
+
 import msgspec
 
 from keelmirror.authority.rules import (
@@ -12,6 +14,7 @@ from keelmirror.authority.rules import (
     upstream,
 )
 from keelmirror.authority.rules.overlay import Overlay
+from keelmirror.authority.rules.payload import Format
 from keelmirror.authority.rules.rotation import check_rotation
 from keelmirror.authority.rules.steps import (
     Add,
@@ -28,12 +31,12 @@ from keelmirror.authority.rules.steps import (
     Sweep,
     TagStep,
 )
-from keelmirror.catalog.view import View
+from keelmirror.catalog.view import FORMAT_SETTING, View
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.policy import SIGN_IN_SETTING
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
-from keelmirror.verify.leaves import Setting, setting_key
+from keelmirror.verify.leaves import PREVIOUS_FORMAT, Setting, setting_key
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.wire.joining import JOINED_SETTING, read_joined, relisted
 from keelmirror.wire.writes import MAX_LEAF_BYTES, Set, SignIn, SignOut
@@ -46,6 +49,13 @@ class DeltaPlan(Overlay):
         super().__init__(view)
         self._root, self.now = root, now
         self.events = 0  # lines of the audit log so far
+
+    @property
+    def format(self) -> Format:
+        """What this plan may store, and what a node must read to apply it."""
+        stated = int(self.setting(*FORMAT_SETTING) or 1)
+        first = max(self._root.first_format, PREVIOUS_FORMAT)
+        return cast(Format, stated if stated >= PREVIOUS_FORMAT else first)
 
     def fresh(self) -> "DeltaPlan":
         """From the same version, without this one's changes."""
@@ -72,7 +82,7 @@ class DeltaPlan(Overlay):
         elif isinstance(step, Edit):
             step.change(self)
         elif isinstance(step, Migrate):
-            more = migration.advance(self)
+            more = migration.advance(self, self.format)
         elif isinstance(step, TagStep):
             publishing.tag(self, step)
         elif isinstance(step, NoticeStep):
@@ -96,7 +106,7 @@ class DeltaPlan(Overlay):
             limit = MAX_LEAF_BYTES >> 20
             raise Objection("rejected", f"it would make a record of the catalog exceed {limit} MiB")
         if self.changes and not len(self.view):
-            migration.set_format(self)
+            migration.set_format(self, self.format)
         cause = step.cause if isinstance(step, Sweep) else step
         if isinstance(cause, StopStep):
             limited = cause.limited if trial or (cause is step and not cause.rest) else None

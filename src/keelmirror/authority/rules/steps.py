@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from keelmirror.authority.rules.latest import ImpliedLatest
+from keelmirror.catalog.view import FORMAT_SETTING
 from keelmirror.config import (
     CLUSTER_SETTINGS,
     DATE_SUFFIX,
@@ -29,7 +30,7 @@ from keelmirror.errors import KeelError, UsageError
 from keelmirror.node.private_names import SEALED
 from keelmirror.trust.policy import SIGN_IN_SETTING, SignInPolicy
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, Scope
-from keelmirror.verify.leaves import Blob, Entry, Links, State, file_key
+from keelmirror.verify.leaves import FORMAT, Blob, Entry, Links, State, file_key
 from keelmirror.verify.roots import TUF_SETTINGS
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, SealedWebhooks
 from keelmirror.wire import writes
@@ -221,6 +222,11 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
             return _stop(op, grant)
         if isinstance(op, Set):
             return _set(op, grant, ops)
+        if isinstance(op, writes.FinishUpgrade):
+            _require(grant, "admin")
+            if op.format != FORMAT:
+                raise KeelError(f"the leader's release has format {FORMAT}, and not {op.format}")
+            return Set(*FORMAT_SETTING, b"%d" % FORMAT)
         if isinstance(op, SignIn | SignOut):
             _require(grant, "admin" if type(op) is SignOut and not op.token_id else "replica")
             return op

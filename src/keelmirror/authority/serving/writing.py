@@ -89,7 +89,8 @@ async def serve_write(
         raise unauthorized()
     burst = [write, *write.others]
     ops = (op for each in burst for op in each.ops)
-    if write.format < FORMAT and any(isinstance(op, writes.IntakeOp) for op in ops):
+    is_older = write.format < FORMAT and write.format < sequencer.plan().format
+    if is_older and any(isinstance(op, writes.IntakeOp) for op in ops):
         # It would admit files while this leader cannot take what its feeds say of them.
         raise web.HTTPBadRequest(text="this intake node is older than the cluster: upgrade it")
     if write.ticket and not sequencer.admits(write.ticket):
@@ -205,10 +206,6 @@ class Writing:
             self._report = replace(self._report, awaiting=rule.awaiting(write.ops))
             if write.preview and self._report.awaiting:
                 tally = await self._try_under(rule, steps)
-        if write.preview and not write.ops:
-            # So a command of 0.4.0 that has waited longer takes itself to have seen nothing.
-            ages = [(writes.NOTHING_SEEN + 1, writes.PROMPT_SECONDS)]
-            return replace(await self._unchanged(tally), decided=ages, least_ages=ages)
         if write.preview:
             return await self._unchanged(tally, await self._lacking(adds))
         if len(steps) == len(self._places) > writes.ENTRY_FILES:
@@ -320,6 +317,11 @@ class Writing:
                 await pace.rest()
             try:
                 step = step_of(op, grant, write.ops)
+                if op.new_feature and plan.format < FORMAT:
+                    self._problems = [OpProblem(position, "rejected", op.too_early())]
+                    break
+                if type(op) is writes.FinishUpgrade and not self._sequencer.is_majority_upgraded():
+                    raise Objection("rejected", writes.NO_UPGRADED_MAJORITY)
                 if type(step) is StopStep and step.op.all_versions:
                     await self._note_own(plan, position, step)
                 if type(step) is TagStep and write.preview:

@@ -353,6 +353,9 @@ class Writer:
                     watchdog.feed()
         except HttpError as error:
             watchdog.unrefused -= not first.preview and error.status in FINAL
+            for kind in {type(op) for write in burst for op in write.ops if op.new_feature}:
+                if error.status == 400 and repr(kind.__name__) in error.detail:
+                    raise Rejected(kind.too_early()) from None  # a leader of the previous release
             raise
         if not outcomes:
             raise BadAnswer("an answer has no outcome")

@@ -4,7 +4,6 @@ import asyncio
 import os
 import time
 from contextlib import suppress
-from hashlib import blake2b
 from pathlib import Path
 
 from aiohttp import web
@@ -12,7 +11,7 @@ from aiohttp import web
 from keelmirror.disk import replace_file, seal, unseal
 from keelmirror.errors import KeelError
 from keelmirror.node.server import reply
-from keelmirror.wire.census import Census
+from keelmirror.wire.census import Census, machine_hash
 from keelmirror.wire.messages import decode, encode
 
 FORMAT = 1
@@ -32,8 +31,7 @@ class CensusTaker:
 
     def note(self, machine: str, software: str) -> None:
         if machine:
-            name = int.from_bytes(blake2b(machine.encode(), digest_size=8).digest())
-            self._census.note(software, name, time.time_ns() // 1_000_000)
+            self._census.note(software, machine_hash(machine), time.time_ns() // 1_000_000)
             self._changed = True
 
     async def run(self) -> None:

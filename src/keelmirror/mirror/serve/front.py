@@ -17,6 +17,7 @@ from keelmirror.catalog.failures import CATALOG_FAILURES, is_exhaustion
 from keelmirror.mirror.access.census import CensusTaker
 from keelmirror.mirror.access.gateways import add_gateway_routes
 from keelmirror.mirror.access.log import AccessLog
+from keelmirror.mirror.access.machine_names import MachineNamer
 from keelmirror.mirror.access.who import WhoHandler
 from keelmirror.mirror.fill.repair import serve_holdings
 from keelmirror.mirror.fill.supply import FillRequests, MirrorSupply
@@ -38,7 +39,7 @@ from keelmirror.node.serving import BlobService
 from keelmirror.node.tuf_routes import add_tuf_routes
 from keelmirror.verify.beats import Beat
 from keelmirror.wire import incidents, messages
-from keelmirror.wire.census import CENSUS, TOKEN_CENSUS, Census, TokenCensus
+from keelmirror.wire.census import CENSUS, MACHINE_NAMES, TOKEN_CENSUS, Census, TokenCensus
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import Popular, Time, TimeAsk
@@ -135,6 +136,8 @@ class Front:
         service.add_routes(server, "read", guard=lambda it: admission.guard(freshness.guard(it)))
         server.route("GET", CENSUS, "read", census.serve, always=True)
         server.route("GET", TOKEN_CENSUS, "audit", tokens.serve, always=True)
+        namer = MachineNamer(access_log.folder)
+        server.route("POST", MACHINE_NAMES, "audit", namer.serve, always=True)
         add_gateway_routes(server, access_log, freshness.require_version)
         add_tuf_routes(server)
 
