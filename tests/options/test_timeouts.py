@@ -32,6 +32,7 @@ CLIENTS = {
 }
 CHANGES = {
     "admin renew-root": ("", *UNKNOWN_FATE),
+    "admin finish-upgrade": ("", *UNKNOWN_FATE),
     "admin take-over": ("", *UNKNOWN_FATE),
     "admin take-over-stores": ("", *UNKNOWN_FATE),
     "admin rotate-root": ("", *UNKNOWN_FATE),
