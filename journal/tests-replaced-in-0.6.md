@@ -87,4 +87,5 @@ See [the entry](finishing-an-upgrade.md). The stored data of every release is st
 |---|---|
 | test_rolling.py, test_old_leader.py, test_new_intake.py, test_moved_replica.py, test_operating.py, test_too_old.py, test_under_load.py | The release that runs beside this one is 0.5.0. Those that expect format 6 run `finish-upgrade`. A new leader among old replicas now leads, where it gave way |
 | The mixed clusters of test_format_4.py | Removed, since 666948e4 no longer runs beside this release. test_finishing.py has the election, for 0.5.0 |
+| The known bug image-look-at-tag-loses-pulled-image | Now in tests/images/test_first_pulls.py, with named platforms, and with the check that no other is fetched |
 | test_epochs.py, the cluster that 0.4.0 has restored | Its replicas are upgraded together, and not in turn |

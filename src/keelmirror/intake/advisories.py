@@ -32,7 +32,6 @@ from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise, AdviseFromR
 MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
 BATCH_BYTES = 4 << 20
 MAX_REJECTED = 100  # projects. More are no fault of single advisories, or of a project that is full
-DATES_FORMAT = 5  # of the catalog, from which on holds have the dates of their records
 WATCH_SECONDS = 30
 RETRY_SECONDS = 2
 OSV_FEEDS = (
@@ -87,7 +86,6 @@ class Adviser:
         self._readings = dict.fromkeys(self._records, Reading())
         self._is_unsaved = False  # a write has failed, or a restore may have lost holds
         self._was_stale = False  # at the last comparison, so that all records were sent
-        self._was_undated = False  # the catalog could keep no dates at the last comparison
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
         self._acting = asyncio.Lock()
         self._rejected: set[tuple[str, str]] = set()  # projects
@@ -192,11 +190,7 @@ class Adviser:
         return self._is_unsaved or self._must_compare_all()
 
     def _must_compare_all(self) -> bool:
-        needs_dates = self._was_undated and self._keeps_dates()
-        return needs_dates or self._is_new_history() or self._has_caught_up()
-
-    def _keeps_dates(self) -> bool:
-        return bool((beat := self._catalog.beat) and beat.says.format >= DATES_FORMAT)
+        return self._is_new_history() or self._has_caught_up()
 
     def _is_new_history(self) -> bool:
         """A node that is stale may be so because of a restore, which it cannot see."""
@@ -211,7 +205,6 @@ class Adviser:
         if self._must_compare_all():
             self._pending.update(*self._records.values())
             self._is_unsaved = bool(self._pending)
-        self._was_undated = not self._keeps_dates()
         self._repaired = repaired_at(self._catalog.view())
         self._was_stale = is_stale = STALE in self._memory.troubles
         if not (self._pending or self._doubted):
@@ -342,8 +335,6 @@ class Adviser:
                 yield project, op, old
 
     def _dates(self, name: str) -> tuple[tuple[int, int], ...]:
-        if not self._keeps_dates():
-            return ()
         records = ((url, by_id.get(name)) for url, by_id in self._records.items())
         return tuple((self._tags[url], it.modified) for url, it in records if it and it.modified)
 

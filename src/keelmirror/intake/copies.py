@@ -25,7 +25,6 @@ from keelmirror.verify.seals import COMPARED, COMPARISON_SETTINGS
 from keelmirror.wire.wants import COMPARING, NEXT_STEP, NOT_COMPARED, UNDECIDED, UNFINISHED
 from keelmirror.wire.writes import Adopt, AnyOp, Compared
 
-CATALOG_FORMAT = 5  # whose leaders know the op Compared
 APPLY_SECONDS = 5.0
 COMPARED_SECONDS = 60.0  # for which a comparison serves listings
 UNLISTED_SECONDS = 3600.0  # the same for a name that the list lacks, since the list is large
@@ -51,7 +50,6 @@ class Copies:
         self.asked_there: set[Target] = set()  # at the default upstream, by an installer
         self._own_until: dict[Target, float] = {}
         self._undecided: dict[Target, str] = {}  # by the last comparison that got to its end
-        self._unsaved: dict[str, str] = {}  # outcomes that wait for the catalog's format
         self._recorded = 0  # the index of a beat with every outcome that this node has saved
         self._settling: Flights[int] = Flights(0)
 
@@ -60,8 +58,6 @@ class Copies:
         catalog = self._reconciler.signed_catalog
         while True:
             with suppress(KeelError):
-                while self._unsaved and catalog.view().format >= CATALOG_FORMAT:
-                    await self._record(*next(iter(self._unsaved.items())))
                 for it in self._registries:
                     await self._record(it.registry.name, UNFINISHED * self._needs_comparing(it))
             await asyncio.sleep(catalog.config.max_age / 10)
@@ -74,7 +70,7 @@ class Copies:
         return not is_exempt and bool(self._registries.default(registry.ecosystem))
 
     def _is_uncompared(self, project: Target) -> bool:
-        if outcome := self._outcome(project):
+        if outcome := self._saved(str(project)):
             return outcome.startswith(NOT_COMPARED)
         leaf = self._reconciler.project(project)
         named = self._registries.named(leaf.ecosystem, leaf.source) if leaf else None
@@ -109,13 +105,10 @@ class Copies:
             failure = f"{NOT_COMPARED}{error}"
         if why := self._undecided.get(project):
             raise Undecided(why)
-        if asked_there and (outcome := self._outcome(project)) != COMPARED:
+        if asked_there and (outcome := self._saved(str(project))) != COMPARED:
             self._own_until.pop(project, None)
             raise Undecided(outcome if outcome.startswith(UNDECIDED) else failure)
         return self._recorded
-
-    def _outcome(self, subject: Target | str) -> str:
-        return self._unsaved.get(str(subject)) or self._saved(str(subject))
 
     def _saved(self, name: str) -> str:
         view = self._reconciler.signed_catalog.view()
@@ -124,10 +117,6 @@ class Copies:
     async def _record(self, subject: Target | str, outcome: str) -> None:
         """In the catalog, where machines find it while intake is down."""
         catalog, op = self._reconciler.signed_catalog, Compared(str(subject), outcome[:1000])
-        if catalog.view().format < CATALOG_FORMAT:
-            self._unsaved[op.project] = op.outcome
-            return
-        self._unsaved.pop(op.project, None)
         if op.outcome != self._saved(op.project):
             self._recorded = max(await self._saver.save([op]), self._recorded)
             await catalog.briefly(APPLY_SECONDS, self._recorded)
@@ -160,7 +149,7 @@ class Copies:
             self._undecided.pop(project, None)
             if asked_there:
                 try:
-                    await self._record(project, COMPARED if self._outcome(project) else "")
+                    await self._record(project, COMPARED if self._saved(str(project)) else "")
                 except KeelError:
                     self._own_until.pop(project, None)
                     raise
@@ -173,7 +162,7 @@ class Copies:
         registry, name = named.registry, project.project
         if not self._needs_comparing(named):
             return 0
-        if project in self.asked_there and not self._outcome(project):
+        if project in self.asked_there and not self._saved(str(project)):
             await self._record(project, UNFINISHED)
         is_listed = await default.name_list.has(name)
         if not (project in self.asked_there if is_listed is None else is_listed):

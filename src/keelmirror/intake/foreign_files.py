@@ -11,7 +11,6 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import Remote
 from keelmirror.errors import KeelError
 from keelmirror.intake.addressed import AddressedRegistry
-from keelmirror.intake.copies import CATALOG_FORMAT
 from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.reconcile import KnownProject, Reconciler, admitted
 from keelmirror.intake.saving import Saver
@@ -46,7 +45,7 @@ class ForeignFiles:
         names = config.reserved, config.upstream_names
         mark = sha256(encode(names)).hexdigest() if any(names) else ""
         saved = catalog.view().setting(COMPARISON_SETTINGS, SETTING) or b""
-        if catalog.view().format < CATALOG_FORMAT or saved.decode() == mark:
+        if saved.decode() == mark:
             return
 
         async def hold(project: Target) -> None:

@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 
 from keelmirror.catalog.view import View
 from keelmirror.mirror.sync.replacing import RevokesLess, require_restated, require_revocations
 from keelmirror.node.signed_catalog import SignedCatalog
-from keelmirror.wire.calls import NODE_FAILURES, HttpError
+from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import Head
 from keelmirror.wire.offers import OFFER, OfferState
@@ -58,14 +59,9 @@ class Offer:
             self._state = OfferState(refused=True)
             return
         head = Head(beat, catalog.roots_after(1, beat.says.keys), [])
-        too_old = 0
         for url in replicas:
-            try:
+            with suppress(*NODE_FAILURES):
                 self._state = await self._caller.call(
                     url, OFFER, head, OfferState, patience=PATIENCE
                 )
                 return
-            except NODE_FAILURES as error:
-                too_old += isinstance(error, HttpError) and error.status == 404
-        if too_old:  # 0.4.0 merges nothing
-            self._state = OfferState(refused=True)
