@@ -12,6 +12,7 @@ from contextlib import suppress
 from keelmirror.errors import KeelError
 from keelmirror.gateway.draining import DRAIN_SECONDS
 from keelmirror.gateway.worker import Settings, serve
+from keelmirror.node import metrics
 from keelmirror.node.process import LOG_FORMAT, end_with_parent, run_until_signal
 from keelmirror.node.watchdog import START_SECONDS, WEDGED_SECONDS
 
@@ -33,10 +34,10 @@ def free_port(host: str, port: int) -> int:
 
 
 class _Worker:
-    def __init__(self, settings: Settings) -> None:
+    def __init__(self, settings: Settings, figures: int, row: int) -> None:
         self._pulse = mmap.mmap(-1, 1)  # the worker sets it, and each look clears it
         self.is_ready, self._silent = False, 0.0
-        self.process = _FORK.Process(target=_work, args=(settings, self._pulse))
+        self.process = _FORK.Process(target=_work, args=(settings, self._pulse, figures, row))
         self.process.start()
 
     def is_alive(self, since_last_look: float) -> bool:
@@ -55,10 +56,10 @@ def run(settings: Settings, count: int, started: Callable[[], None]) -> None:
     """Until SIGTERM or SIGINT."""
     logging.basicConfig(level=logging.INFO, format=LOG_FORMAT)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    workers: list[_Worker] = []
+    workers, figures = list[_Worker](), metrics.share()
     try:
         with suppress(KeyboardInterrupt):
-            workers.extend(_Worker(settings) for _ in range(count))
+            workers.extend(_Worker(settings, figures, at) for at in range(count))
             while not all(it.is_ready for it in workers):
                 time.sleep(START_LOOK_SECONDS)
                 if not all(it.is_alive(START_LOOK_SECONDS) for it in workers):
@@ -70,7 +71,7 @@ def run(settings: Settings, count: int, started: Callable[[], None]) -> None:
                     if not worker.is_alive(LOOK_SECONDS):
                         code = worker.process.exitcode
                         logging.error("a worker ended with %s, and is replaced", code)
-                        workers[at] = _Worker(settings)
+                        workers[at] = _Worker(settings, figures, at)
     finally:
         for worker in workers:
             worker.process.terminate()
@@ -80,13 +81,14 @@ def run(settings: Settings, count: int, started: Callable[[], None]) -> None:
             worker.process.kill()
 
 
-def _work(settings: Settings, pulse: mmap.mmap) -> None:
+def _work(settings: Settings, pulse: mmap.mmap, figures: int, row: int) -> None:
     def set_pulse() -> None:
         pulse[0] = 1
 
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     end_with_parent()
+    metrics.join(figures, row)
     try:
-        run_until_signal(serve(settings, set_pulse))
+        run_until_signal(serve(settings, set_pulse, is_first=row == 0))
     except KeelError as error:
         raise SystemExit(str(error)) from None

@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 from keelmirror.client.freshness.link import Link, Until
 from keelmirror.client.selection.jobs import Attempt
 from keelmirror.toolchains.registry.interface import Problem
-from keelmirror.wire.gateways import MAX_CALLERS, SERVED, GatewayCaller, Report
+from keelmirror.wire.gateways import MAX_CALLERS, SERVED, GatewayCaller, Heartbeat, Report
 
 REPORT_BYTES = 512 << 10
 _CALLER_BYTES = 3200  # the most that one takes, besides its token
@@ -26,6 +26,10 @@ class Reports:
         self._waiting.append((caller, digest, future))
         self._noted.set()
         return future
+
+    async def heartbeat(self, said: Heartbeat) -> None:
+        """No download waits for it."""
+        await self._send(Report(self._link.machine, [], said))
 
     async def run(self) -> None:
         while await self._noted.wait():

@@ -3,8 +3,11 @@
 import asyncio
 import re
 import time
+from collections.abc import Callable
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
+from prometheus_client import CONTENT_TYPE_LATEST
 
 from keelmirror.agent.proxy import routing
 from keelmirror.agent.registry.requests import (
@@ -18,6 +21,8 @@ from keelmirror.agent.registry.requests import (
 from keelmirror.agent.server import with_refusals
 from keelmirror.agent.state.service import Service
 from keelmirror.client.freshness import installs
+from keelmirror.errors import KeelError
+from keelmirror.gateway import monitoring
 from keelmirror.gateway.beats import SharedBeats
 from keelmirror.gateway.reports import Reports
 from keelmirror.gateway.responses import ResponseCache, key_of
@@ -29,13 +34,23 @@ from keelmirror.wire.gateways import GatewayCaller
 from keelmirror.wire.incidents import MACHINE_HEADER
 
 RETRY_SECONDS = 0.5
+SCRAPE_SECONDS = 2  # after which a token that was good lately gets the metrics all the same
 
 _READER = web.RequestKey("reader", Reader)
+_BEGAN = web.RequestKey("began", float)
 _RECORDED = web.RequestKey("recorded", str)
 _DIGEST = re.compile(r'"?(?:sha256:)?([0-9a-f]{64})"?')
 
 
-def application(service: Service, reports: Reports, tokens: Tokens) -> web.Application:
+def _required_token(request: web.Request) -> str:
+    if not (token := token_of(request)):
+        raise unauthorized("give your token, as a bearer token or as any user's password")
+    return token
+
+
+def application(
+    service: Service, reports: Reports, tokens: Tokens, figures: Callable[[], bytes]
+) -> web.Application:
     client = service.client
     beats, cache = SharedBeats(client), ResponseCache()
     client.listeners.append(cache.follow)
@@ -55,12 +70,13 @@ def application(service: Service, reports: Reports, tokens: Tokens) -> web.Appli
             await asyncio.sleep(RETRY_SECONDS)
 
     async def answer(request: web.Request) -> web.StreamResponse:
-        if not (token := token_of(request)):
-            raise unauthorized("give your token, as a bearer token or as any user's password")
+        request[_BEGAN] = time.monotonic()
+        token = _required_token(request)
         install = installs.moment()  # nothing shows where a caller's begins, so each request is one
         head, request[_READER] = await admitted(token)
         (connection := connection_of(request)).serving()
         response: web.StreamResponse | None = cache.get(key := key_of(request), head)
+        monitoring.REPEATED.inc(response is not None)
         while True:
             if response is None or not client.is_fresh(head):
                 with (
@@ -74,13 +90,30 @@ def application(service: Service, reports: Reports, tokens: Tokens) -> web.Appli
                 return response
             response = None
 
-    async def registry(request: web.Request) -> web.StreamResponse:
-        request[SERVICE], request[PROXIED], request[REMOTE] = service, False, True
-        return await with_refusals(request, answer)
+    async def scrape(request: web.Request) -> web.StreamResponse:
+        """Metrics matter most while no mirror can judge a token."""
+        token = _required_token(request)
+        try:
+            async with asyncio.timeout(SCRAPE_SECONDS if tokens.was_admitted(token) else None):
+                await admitted(token)
+        except (KeelError, TimeoutError):
+            if not tokens.was_admitted(token):
+                raise
+        return web.Response(body=figures(), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    def served_by(handler: Handler) -> Handler:
+        async def serve(request: web.Request) -> web.StreamResponse:
+            request[SERVICE], request[PROXIED], request[REMOTE] = service, False, True
+            return await with_refusals(request, handler)
+
+        return serve
 
     async def record_stream(request: web.Request, response: web.StreamResponse) -> None:
         if not await stands_once_recorded(request, response):
             await request[FINAL_CHECK].confirm()
+        if (began := request.pop(_BEGAN, None)) is not None:
+            monitoring.note_answer(response.status, time.monotonic() - began)
+            monitoring.FILES.inc(_RECORDED in request and response.status in (200, 206))
 
     async def stands_once_recorded(request: web.Request, response: web.StreamResponse) -> bool:
         """Record a file once, before any byte goes out. False if it then has to be judged again.
@@ -108,6 +141,7 @@ def application(service: Service, reports: Reports, tokens: Tokens) -> web.Appli
 
     app = web.Application()
     app.router.add_get("/healthz", health)
-    app.router.add_route("*", "/{path:(?s:.*)}", registry)
+    app.router.add_get("/metrics", served_by(scrape))
+    app.router.add_route("*", "/{path:(?s:.*)}", served_by(answer))
     app.on_response_prepare.append(record_stream)
     return app

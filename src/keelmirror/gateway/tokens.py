@@ -66,6 +66,10 @@ class Tokens:
                         judging.add(token)
                         group.create_task(judge(token, head))
 
+    def was_admitted(self, token: str) -> bool:
+        """Whether the mirrors' last word on it was that it may read."""
+        return token in self._known
+
     async def reader(self, token: str, head: Statement) -> Reader:
         """As of this beat's version or a later one. Raises a 401, or a 503 if no mirror says."""
         known, key = self._known.get(token), (token, record := head.record)

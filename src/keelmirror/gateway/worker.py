@@ -6,6 +6,7 @@ import signal
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +21,7 @@ from keelmirror.client.freshness import installs
 from keelmirror.config import ClientConfig
 from keelmirror.errors import KeelError
 from keelmirror.gateway.draining import DRAIN_SECONDS, Drain
+from keelmirror.gateway.monitoring import Heartbeats, figures
 from keelmirror.gateway.reports import Reports
 from keelmirror.gateway.server import application
 from keelmirror.gateway.tokens import Tokens
@@ -65,19 +67,23 @@ class Settings(NamedTuple):
     certificate: Certificate | None
 
 
-async def _keep_calling(pulse: Callable[[], None]) -> None:
+async def _keep_calling(pulse: Callable[[], None], heartbeats: Heartbeats | None) -> None:
+    if heartbeats:
+        await heartbeats.first()
     while True:
         pulse()
         await asyncio.sleep(PULSE_SECONDS)
 
 
-async def serve(settings: Settings, pulse: Callable[[], None]) -> None:
+async def serve(settings: Settings, pulse: Callable[[], None], is_first: bool) -> None:
     """Until cancelled. From when it listens, it calls `pulse` for as long as its loop turns."""
     config, home, caches, host, port, certificate = settings
     installs.begin(installs.NO_INSTALL)
     async with Client(config, home) as client:
         service, reports = Service(config, client, home, Withheld(), caches), Reports(client.link)
-        drain = Drain(app := application(service, reports, tokens := Tokens(client)))
+        tokens, scraped = Tokens(client), partial(figures, client, home, config.max_age)
+        drain = Drain(app := application(service, reports, tokens, scraped))
+        heartbeats = Heartbeats(client, reports, port, bool(certificate)) if is_first else None
         runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=DRAIN_SECONDS)
         await runner.setup()
         assert runner.server
@@ -85,7 +91,8 @@ async def serve(settings: Settings, pulse: Callable[[], None]) -> None:
         acceptor = Acceptor(runner.server, ConnectionTable(), tls)
         acceptor.listen(host, port, shared=True)
         chores = [keep_watching(client), client.follow_mirrors(), reports.run()]
-        chores += [tokens.keep_judging(config.max_age), _keep_calling(pulse)]
+        chores += [tokens.keep_judging(config.max_age), _keep_calling(pulse, heartbeats)]
+        chores += [heartbeats.run(config.max_age)] if heartbeats else []
         chores += [certificate.follow(tls)] if certificate and tls else []
         tasks = list(map(asyncio.create_task, chores))
         try:
@@ -99,3 +106,5 @@ async def serve(settings: Settings, pulse: Callable[[], None]) -> None:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
+            if heartbeats:
+                await heartbeats.leave()

@@ -2,25 +2,30 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from statistics import median_high
+from typing import TypeVar
 
 import msgspec
 from packaging.version import InvalidVersion, Version
 
 from keelmirror.config import ClientConfig, Peer
-from keelmirror.errors import TOO_OLD, BadAnswer
+from keelmirror.errors import TOO_OLD, BadAnswer, inert
 from keelmirror.trust.tokens import auditing_token, reading_token
 from keelmirror.verify.beats import lifetime_ms, period
 from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.census import CENSUS, SAMPLE, Census
+from keelmirror.wire.gateways import GATEWAYS, HeardGateway, HeardGateways, heartbeat_period
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import STATUS, Status, decode
 
+T = TypeVar("T")
+
 STRAGGLER_SECONDS = 3  # how long to wait for the other nodes, once one has answered
 LATE_PERIODS = 3
+SILENT_SECONDS = 15  # at least, before a gateway counts as giving no status
 UNSAID_SOFTWARE = "before 0.3.0"
 FIRST_READERS = {FORMAT: Version("0.6.0.dev0"), PREVIOUS_FORMAT: Version("0.5.0")}
 MAX_WARNINGS, MAX_WARNING = 100, 2000  # of one node, and characters of one
@@ -124,7 +129,11 @@ async def survey(config: ClientConfig, timeout: float) -> Health:
     answers = await ask_all(config, [peer.url for _, peer in peers], timeout)
     health = assess(peers, answers, config.max_age, now)
     mirrors = [node.url for node in health.nodes if node.role == "mirror" and not node.error]
-    census, _ = await take_census(config, mirrors, CENSUS, timeout)
+    (census, _), heard = await asyncio.gather(
+        take_census(config, mirrors, CENSUS, timeout),
+        _ask_mirrors(config, mirrors, GATEWAYS, HeardGateways, timeout),
+    )
+    add_gateways(health, [it for part in heard for it in part], config.max_age)
     health.machines = {name or UNSAID_SOFTWARE: count for name, count in census.counts().items()}
     health.last_fetched = {
         name or UNSAID_SOFTWARE: max(sample.values()) // 1000
@@ -137,13 +146,26 @@ async def survey(config: ClientConfig, timeout: float) -> Health:
 async def take_census(
     config: ClientConfig, mirrors: Sequence[str], path: str, timeout: float
 ) -> tuple[Census, int]:
-    """The mirrors' counts together, and how many gave one. Stragglers are left out."""
+    """The mirrors' counts together, and how many gave one."""
     shown = reading_token if path == CENSUS else auditing_token
+    parts = await _ask_mirrors(config, mirrors, path, Census, timeout, shown)
+    return Census.join(parts), len(parts)
+
+
+async def _ask_mirrors(
+    config: ClientConfig,
+    mirrors: Sequence[str],
+    path: str,
+    shape: type[T],
+    timeout: float,
+    shown: Callable[[str], str] = reading_token,
+) -> list[T]:
+    """Stragglers are left out."""
     caller, parts = Caller(shown(config.token), config.ca), []
 
     async def ask(url: str, limit: asyncio.Timeout) -> None:
         with suppress(*NODE_FAILURES):
-            parts.append(decode(await caller.read(url, path, patience=timeout), Census))
+            parts.append(decode(await caller.read(url, path, patience=timeout), shape))
             _wait_only_for_stragglers(limit)
 
     try:
@@ -153,7 +175,27 @@ async def take_census(
         pass
     finally:
         await caller.close()
-    return Census.join(parts), len(parts)
+    return parts
+
+
+def add_gateways(health: Health, heard: Sequence[HeardGateway], max_age: float) -> None:
+    """By their last heartbeats, so their versions and beats may be a period out of date."""
+    latest = {it.key: it for it in sorted(heard, key=lambda it: -it.age)}
+    silent_after = max(LATE_PERIODS * heartbeat_period(max_age), SILENT_SECONDS)
+    for gateway in (it for _, it in sorted(latest.items()) if not it.said.has_left):
+        said, host = gateway.said, gateway.address
+        url = f"http{'s' * said.tls}://{f'[{host}]' if ':' in host else host}:{said.port}"
+        node = NodeHealth(inert(gateway.name), "gateway", "", url, software=said.software)
+        health.nodes.append(node)
+        if gateway.age > silent_after:
+            node.error = f"no mirror has heard from it for {gateway.age:.0f} s"
+            health.warnings.append(f"the gateway {node.name} gives no status: {node.error}")
+            continue
+        node.serving, node.state = said.serving, "serving" if said.serving else "stale"
+        node.version = said.version
+        node.beat_age = max(0, round(time.time() - said.dated / 1000, 3)) if said.dated else None
+        if not said.serving:
+            health.warnings.append(f"the gateway {node.name} has no fresh metadata")
 
 
 def assess(
