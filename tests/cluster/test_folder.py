@@ -152,7 +152,7 @@ def test_resume_also_writes_files_and_starts_and_stops_nodes(make_cluster, tmp_p
         admin(cluster, "resume")
 
     port = cluster.deployment.topology.node("mirror-1").port
-    interrupted(lambda it: it.remove_mirror("mirror-1"))
+    interrupted(lambda it: it.remove_node("mirror-1", "mirror"))
     assert not listens(port)
     eventually(lambda: not cluster.status()["warnings"])
     old = cluster.pid("authority-2")

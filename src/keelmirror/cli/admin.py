@@ -203,8 +203,7 @@ def _add(
             data, workers = data or local_data(name), first.workers if role == "mirror" else 0
         elif not url:
             raise UsageError("--url is needed")
-        node = Node(role, name, url, region, listen, data, workers)
-        node = operator.add_mirror(node) if role == "mirror" else operator.add_signers([node])[0]
+        (node,) = operator.add_nodes([Node(role, name, url, region, listen, data, workers)])
     if deployment.is_local:
         LocalCluster(deployment).up([node.name], _start_seconds())
         say(f"{node.name} is serving at {node.url}.")
@@ -218,7 +217,7 @@ def _add(
 def remove_mirror(name: str, **where: Any) -> None:
     """Remove a mirror, and withdraw its token."""
     with operating(**where) as operator:
-        operator.remove_mirror(name)
+        operator.remove_node(name, "mirror")
     _removed(name)
 
 
@@ -228,7 +227,7 @@ def remove_mirror(name: str, **where: Any) -> None:
 def remove_signer(name: str, **where: Any) -> None:
     """Remove a time signer. A new root voids its key, and its token is withdrawn."""
     with operating(**where) as operator:
-        operator.remove_signer(name)
+        operator.remove_node(name, "signer")
     _removed(name)
 
 

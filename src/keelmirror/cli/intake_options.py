@@ -132,3 +132,23 @@ def losses(old: IntakeConfig, new: IntakeConfig) -> Iterator[str]:
         dropped = [it for it in names if it not in new.upstream_names.get(key, ())]
         if dropped and key in new.upstreams:
             yield f"the names of the upstream {key} no longer include {', '.join(dropped)}"
+
+
+def differences(old: IntakeConfig, new: IntakeConfig) -> Iterator[str]:
+    """Without logins and queries, which may be secret."""
+    before, after = _entries(old), _entries(new)
+    yield from (f"no longer has {it}" for it in before if it not in after)
+    yield from (f"has {it}" for it in after if it not in before)
+    if before == after or (old.authorization, old.proxy) != (new.authorization, new.proxy):
+        yield "has other logins or settings"
+
+
+def _entries(config: IntakeConfig) -> list[str]:
+    names = ((key, it) for key, some in config.upstream_names.items() for it in some)
+    return [
+        *(f"the upstream {key} at {_shown(url)}" for key, url in config.upstreams.items()),
+        *(f"the name {name} for the upstream {key}" for key, name in names),
+        *(f"the feed {_shown(url)}" for url in config.feeds),
+        *(f"the reserved prefix {prefix}" for prefix in config.reserved),
+        *([f"a min-age of {config.min_age:g} s"] if config.min_age else []),
+    ]

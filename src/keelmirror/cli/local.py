@@ -23,6 +23,7 @@ from keelmirror.cluster.local import (
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.topology import MAX_SIGNERS, Node, Topology, read_stores, signers_for
 from keelmirror.config import LOCAL_FILE, UPSTREAM_ECOSYSTEMS, config_path, passed_over
+from keelmirror.errors import UsageError
 
 
 @click.command(context_settings={"show_default": True})
@@ -143,6 +144,11 @@ def up(
         _note_ignored_options(deployment.topology)
     elif (filled := _regions(deployment.topology)) < regions:
         note(f"keel: the nodes fill only {filled} of the {regions} regions: raise --mirrors")
+    if given and not (deployment.is_local or deployment.topology.is_relative):
+        raise UsageError(
+            "`keel deploy` made this cluster: change [intake] in its topology, and run"
+            " `keel deploy --apply`"
+        )
     cluster = LocalCluster(deployment)
     if stores is not None:
         cluster.restart_in_turn(deployment.set_stores(stores), timeout)
@@ -185,11 +191,8 @@ def _change_intake(cluster: LocalCluster, given: dict[str, Any], timeout: float)
         cluster.up(timeout=timeout)
         with operating(deployment.folder, None, timeout) as operator:
             node = Node("intake", "intake-0", url, "region-0", dir=local_data("intake-0"))
-            operator.add_intake(node, config)
+            operator.add_nodes([node], config)
         cluster.deployment = Deployment(deployment.folder)
-        cluster.restart_in_turn(
-            [mirror.name for mirror in deployment.topology.of("mirror")], timeout
-        )
     for node in nodes:
         old = deployment.node_config(node.name).intake
         if (config := changed(old, given)) != old:
@@ -205,7 +208,7 @@ def _add_signers(cluster: LocalCluster, nodes: Sequence[Node], timeout: float) -
 
     started = cluster.up(timeout=timeout)
     with operating(cluster.deployment.folder, None, timeout) as operator:
-        operator.add_signers(nodes)
+        operator.add_nodes(nodes)
     cluster.deployment = operator.deployment
     return started
 

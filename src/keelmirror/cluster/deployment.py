@@ -1,6 +1,7 @@
 """From a topology to everything that a cluster needs, in one folder.
 
 deployment.json       the topology, tokens and public keys, from which the rest is written
+applied.json          the nodes that the last file for `keel deploy --apply` named
 root.json             the first TUF root
 client.toml           for machines that install
 public.toml           the same without a token, for jobs that have an identity
@@ -139,7 +140,7 @@ class Deployment:
     @classmethod
     def create(cls, folder: Path, topology: Topology, offline: Path | None = None) -> "Deployment":
         if cls.exists(folder):
-            raise KeelError(f"{folder} already holds a cluster")
+            raise KeelError(f"{folder} already holds a cluster: to change it, add --apply")
         return cls.open_or_create(folder, lambda: topology, offline)
 
     @classmethod
@@ -200,21 +201,53 @@ class Deployment:
 
     def set_stores(self, stores: tuple[StoreConfig, ...], give_up_files: bool = False) -> list[str]:
         """Change the object stores. Returns the replicas that have to start again for it."""
-        changed = []
         with self.changing():
-            names = [node.name for node in self.topology.of("authority")]
-            configs = {name: read_toml(self.node_file(name), NodeConfig) for name in names}
-            written = tuple(store for it in configs.values() for store in it.stores)
-            admin = self.client_config(admin=True)
-            check_change(self.folder, admin, self.topology.stores, stores, written, give_up_files)
-            self._set_topology(stores=stores)
-            for name, config in configs.items():
-                if config.stores != stores:
-                    _write_toml(
-                        self.node_file(name), msgspec.structs.replace(config, stores=stores)
-                    )
-                    changed.append(name)
+            return self.store_stores(stores, give_up_files)
+
+    def store_stores(
+        self, stores: tuple[StoreConfig, ...], give_up_files: bool = False
+    ) -> list[str]:
+        """The same, for one who is changing the folder already."""
+        changed = []
+        names = [node.name for node in self.topology.of("authority")]
+        configs = {name: read_toml(self.node_file(name), NodeConfig) for name in names}
+        written = tuple(store for it in configs.values() for store in it.stores)
+        admin = self.client_config(admin=True)
+        check_change(self.folder, admin, self.topology.stores, stores, written, give_up_files)
+        self._set_topology(stores=stores)
+        for name, config in configs.items():
+            if config.stores != stores:
+                _write_toml(self.node_file(name), msgspec.structs.replace(config, stores=stores))
+                changed.append(name)
         return changed
+
+    def reconfigure(self, wanted: Topology, intakes: dict[str, IntakeConfig]) -> None:
+        """Change what only a node's own files say, for the nodes that stay.
+
+        The record comes last, so that after a crash the difference is found again.
+        """
+        old, named = self.topology, {node.name: node for node in wanted.nodes}
+        for node, new in ((it, named[it.name]) for it in old.nodes if it.name in named):
+            before, after = map(msgspec.structs.asdict, map(self._node_config, (node, new)))
+            fields = {name: value for name, value in after.items() if value != before[name]}
+            fields |= {"intake": intakes[node.name]} if node.name in intakes else {}
+            if fields:
+                config = read_toml(path := self.node_file(node.name), NodeConfig)
+                _write_toml(path, msgspec.structs.replace(config, **fields))
+            self.renew_unit(node.name, old, wanted)
+        nodes = tuple(named.get(it.name, it) for it in old.nodes)
+        intake = old.intake and (wanted.intake or old.intake)
+        if intake != old.intake:
+            self.record.topology = msgspec.structs.replace(old, intake=intake)
+            self.write_configs(upstreams=True)
+        self._set_topology(nodes=nodes, program=wanted.program, intake=intake)
+
+    def renew_unit(self, name: str, before: Topology, after: Topology) -> None:
+        """One that was edited stays."""
+        path = self.node_folder(name) / f"keel-{name}.service"
+        old, new = (unit(it.node(name), it.program).encode() for it in (before, after))
+        if old != new and path.exists() and path.read_bytes() == old:
+            replace_file(path, new, mode=0o644)
 
     def _set_topology(self, **fields: object) -> None:
         """Whether or not a change that is under way is dropped later."""

@@ -43,6 +43,7 @@ from keelmirror.config import (
 )
 from keelmirror.errors import Forbidden, KeelError, Rejected
 from keelmirror.node.health import ask_all
+from keelmirror.node.monitor import LISTS
 from keelmirror.trust import certificates
 from keelmirror.trust.policy import (
     KEYS_SETTING,
@@ -123,15 +124,50 @@ class Operator:
 
     # Members
 
-    def add_mirror(self, node: Node) -> Node:
-        node, topology = node.checked(), self.record.topology
-        self.record.topology = replace(topology, nodes=(*topology.nodes, node)).checked()
-        if node.tls:
-            write_certificate(self.deployment.node_folder(node.name), node, self._ca())
-        self._commit(
-            [self._issue(f"node:{node.name}", node.role), self._listed("mirror", MIRRORS_SETTING)]
+    def change_members(
+        self, added: Sequence[Node], removed: Sequence[Node], intake: IntakeConfig | None
+    ) -> None:
+        """Mirrors, signers and intake nodes, in one write. `intake` is for the result."""
+        record, staying = (
+            self.record,
+            [it for it in self.record.topology.nodes if it not in removed],
         )
-        return node
+        record.topology = replace(
+            record.topology, nodes=(*staying, *added), intake=intake
+        ).checked()
+        self.require_keys_for(added, removed)
+        ops = []
+        for node in removed:
+            del record.tokens[f"node:{node.name}"]
+            record.signer_keys.pop(node.name, None)
+            record.next_keys.pop(node.name, None)
+            ops += self._withdraw(f"node:{node.name}")
+        for node in added:
+            if node.tls:
+                write_certificate(self.deployment.node_folder(node.name), node, self._ca())
+            if node.role == "signer":
+                record.signer_keys[node.name] = new_key(self._keys_folder(node.name)).public.hex()
+            ops.append(self._issue(f"node:{node.name}", node.role))
+        roles = {node.role for node in (*added, *removed)}
+        lists = [self._listed(role, setting) for role, setting in LISTS.items() if role in roles]
+        self._commit([*(self._next_root() if "signer" in roles else ()), *ops, *lists])
+        for node in removed:
+            self._withdraw_remaining(f"node:{node.name}")
+
+    def require_keys_for(self, added: Sequence[Node], removed: Sequence[Node]) -> None:
+        if any(node.role == "signer" for node in (*added, *removed)):
+            self._root_keys()
+        if any(node.tls for node in added):
+            self._ca()
+
+    def add_nodes(self, nodes: Sequence[Node], intake: IntakeConfig | None = None) -> list[Node]:
+        added = [node.checked() for node in nodes]
+        self.change_members(added, (), intake or self.record.topology.intake)
+        return added
+
+    def remove_node(self, name: str, role: str) -> None:
+        topology = self.record.topology
+        self.change_members((), [topology.node(name, role)], topology.intake)
 
     def allow_joining(self) -> None:
         """Only the first time does this take the CA's key. Later, that frees removed hosts."""
@@ -170,39 +206,6 @@ class Operator:
         statuses = self.statuses(self.record.topology.of("authority"))
         held = {key for it in statuses if isinstance(it, Status) for key in it.keys}
         return not held.issuperset(self.record.replica_keys.values())
-
-    def add_intake(self, node: Node, config: IntakeConfig) -> None:
-        topology = self.record.topology
-        self.record.topology = replace(
-            topology, nodes=(*topology.nodes, node), intake=config
-        ).checked()
-        if node.tls:
-            write_certificate(self.deployment.node_folder(node.name), node, self._ca())
-        self._commit(
-            [self._issue(f"node:{node.name}", node.role), self._listed("intake", INTAKES_SETTING)]
-        )
-
-    def remove_mirror(self, name: str) -> None:
-        self._commit([*self._remove(name, "mirror"), self._listed("mirror", MIRRORS_SETTING)])
-        self._withdraw_remaining(f"node:{name}")
-
-    def add_signers(self, nodes: Sequence[Node]) -> list[Node]:
-        added, topology = [node.checked() for node in nodes], self.record.topology
-        self.record.topology = replace(topology, nodes=(*topology.nodes, *added)).checked()
-        self._root_keys()
-        for node in added:
-            if node.tls:
-                write_certificate(self.deployment.node_folder(node.name), node, self._ca())
-            self.record.signer_keys[node.name] = new_key(self._keys_folder(node.name)).public.hex()
-        tokens = [self._issue(f"node:{node.name}", node.role) for node in added]
-        self._commit([*self._next_root(), *tokens, self._listed("signer", SIGNERS_SETTING)])
-        return added
-
-    def remove_signer(self, name: str) -> None:
-        withdrawn = self._remove(name, "signer")
-        del self.record.signer_keys[name]
-        self.record.next_keys.pop(name, None)
-        self._commit([*self._next_root(), *withdrawn, self._listed("signer", SIGNERS_SETTING)])
 
     def replace_replica(self, name: str, url: str | None = None) -> Node:
         """Shut a replica's machine out, and prepare a new one to take its place."""
@@ -474,14 +477,6 @@ class Operator:
 
     def _listed(self, role: str, setting: str) -> Set:
         return Set(CLUSTER_SETTINGS, setting, msgspec.json.encode(self.record.topology.peers(role)))
-
-    def _remove(self, name: str, role: str) -> list[Set]:
-        topology = self.record.topology
-        node = topology.node(name, role)
-        others = tuple(each for each in topology.nodes if each != node)
-        self.record.topology = replace(topology, nodes=others).checked()
-        del self.record.tokens[f"node:{name}"]
-        return self._withdraw(f"node:{name}")
 
     def _move(self, old: Node, new: Node) -> list[Set]:
         if old.url == new.url:

@@ -79,6 +79,11 @@ class Topology(Section, frozen=True):
     def tls(self) -> bool:
         return any(node.tls for node in self.nodes)
 
+    @property
+    def is_relative(self) -> bool:
+        """Whether the nodes' data is in the cluster's folder, as `keel up` makes it."""
+        return any(node.dir.startswith("..") for node in self.nodes)
+
     def of(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
 

@@ -6,8 +6,6 @@ from pathlib import Path
 from keelmirror.cluster.deployment import Deployment, DeploymentRecord
 from keelmirror.cluster.local import LocalCluster
 from keelmirror.cluster.topology import Node
-from keelmirror.cluster.units import unit
-from keelmirror.disk import replace_file
 from keelmirror.verify.roots import Root
 
 
@@ -33,13 +31,8 @@ def retire_nodes(deployment: Deployment, before: DeploymentRecord) -> list[str]:
     now = [node.name for node in deployment.topology.nodes]
     removed = was.difference(now)
     replaced = [node.name for node in replaced_replicas(deployment, before)]
-    for name in replaced:  # its new port may need a privilege. A unit that was edited stays
-        path = deployment.node_folder(name) / f"keel-{name}.service"
-        old, new = (
-            unit(it.node(name), it.program) for it in (before.topology, deployment.topology)
-        )
-        if path.exists() and path.read_bytes() == old.encode():
-            replace_file(path, new.encode(), mode=0o644)
+    for name in replaced:  # its new port may need a privilege
+        deployment.renew_unit(name, before.topology, deployment.topology)
     if deployment.is_local:
         (cluster := LocalCluster(deployment)).down([*removed, *replaced])
         for name in replaced:

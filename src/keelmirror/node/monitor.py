@@ -34,19 +34,19 @@ NO_ANSWER = describe(TimeoutError())
 LISTS = {"intake": INTAKES_SETTING, "mirror": MIRRORS_SETTING, "signer": SIGNERS_SETTING}
 
 
+def listed(signed_catalog: SignedCatalog, role: str) -> tuple[Peer, ...]:
+    """For a role of LISTS: by the catalog, once its list has changed."""
+    if setting := signed_catalog.view().setting(CLUSTER_SETTINGS, LISTS[role]):
+        return msgspec.json.decode(setting, type=tuple[Peer, ...])
+    config = signed_catalog.config
+    return {"intake": config.intakes, "mirror": config.mirrors, "signer": config.signers}[role]
+
+
 def members(signed_catalog: SignedCatalog) -> dict[str, tuple[Peer, ...]]:
     """The nodes of each role, at their present addresses."""
     config, moved = signed_catalog.config, signed_catalog.membership.moved
-    nodes = {
-        "authority": tuple(replace(it, url=moved.get(it.url, it.url)) for it in config.authorities),
-        "intake": config.intakes,
-        "mirror": config.mirrors,
-        "signer": config.signers,
-    }
-    for role, name in LISTS.items():
-        if listed := signed_catalog.view().setting(CLUSTER_SETTINGS, name):
-            nodes[role] = msgspec.json.decode(listed, type=tuple[Peer, ...])
-    return nodes
+    replicas = tuple(replace(it, url=moved.get(it.url, it.url)) for it in config.authorities)
+    return {"authority": replicas} | {role: listed(signed_catalog, role) for role in LISTS}
 
 
 def client_config(signed_catalog: SignedCatalog, token: str) -> ClientConfig:

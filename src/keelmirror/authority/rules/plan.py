@@ -32,13 +32,15 @@ from keelmirror.authority.rules.steps import (
     TagStep,
 )
 from keelmirror.catalog.view import FORMAT_SETTING, View
-from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING
+from keelmirror.config import CLUSTER_SETTINGS, INTAKES_SETTING, MIRRORS_SETTING, Peer
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.policy import SIGN_IN_SETTING
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import PREVIOUS_FORMAT, Setting, setting_key
 from keelmirror.verify.roots import TUF_SETTINGS, Root
+from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
 from keelmirror.wire.joining import JOINED_SETTING, read_joined, relisted
+from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import MAX_LEAF_BYTES, Set, SignIn, SignOut
 
 
@@ -126,11 +128,15 @@ class DeltaPlan(Overlay):
             return  # a withdrawal is final, and an objection would void all of `keel admin resend`
         if (group, name) == (CLUSTER_SETTINGS, MIRRORS_SETTING):
             value = relisted(value, read_joined(self.setting(CLUSTER_SETTINGS, JOINED_SETTING)))
+        if (group, name) == (CLUSTER_SETTINGS, INTAKES_SETTING):
+            names = {it.name for it in msgspec.json.decode(value, type=list[Peer])}
+            for removed in self.view.settings(INTAKE_SETTINGS).keys() - names:
+                self.put_setting(INTAKE_SETTINGS, removed, encode(Announcement(b"", ())))
         self.amend(setting_key(group, name), Setting(group, name, value))
 
     def _rotate(self, step: Rotate) -> None:
         def saved(version: int, role: str) -> bytes | None:
-            return self.setting(TUF_SETTINGS, f"{version}.{role}.json")
+            return self.setting(TUF_SETTINGS, f"{version}.{role}.json") or None
 
         root = saved(step.version, "root")
         if root is None:

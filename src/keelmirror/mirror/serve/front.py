@@ -33,6 +33,7 @@ from keelmirror.node.chores import outlast_exhaustion
 from keelmirror.node.connections import reset
 from keelmirror.node.feed import serve_catalog, serve_feed
 from keelmirror.node.guarded_blobs import GuardedBlobStore
+from keelmirror.node.monitor import listed
 from keelmirror.node.replicas import serve_replicas
 from keelmirror.node.server import GRANT, Handler, Server, read_message, reply
 from keelmirror.node.serving import BlobService
@@ -115,7 +116,7 @@ class Front:
         server.route("POST", messages.FEED, "node", server.while_allowed(self._feed))
         server.route("GET", messages.RELAYING, "node", self._relaying)
         server.route("GET", REPLICAS, "read", partial(serve_replicas, signed_catalog, lambda: None))
-        relay = Relay(signed_catalog.config.intakes, caller)
+        relay = Relay(lambda: listed(signed_catalog, "intake"), caller)
         server.route("POST", WANT, "read", relay.serve)
         server.route("POST", QUERY, "read", relay.serve_query)
         server.route("POST", ANNOUNCE, "read", partial(serve_announce, guarded, fills, access_log))

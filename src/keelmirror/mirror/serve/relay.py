@@ -1,7 +1,7 @@
 """Passing a client's request for upstream to an intake node, and the answer back."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from aiohttp import web
@@ -36,7 +36,7 @@ SILENT_SECONDS = 120
 
 
 class Relay:
-    def __init__(self, intakes: Sequence[Peer], caller: Caller) -> None:
+    def __init__(self, intakes: Callable[[], Sequence[Peer]], caller: Caller) -> None:
         self._intakes, self._caller = intakes, caller
         self._running, self._queries = 0, asyncio.Semaphore(MAX_QUERIES)
 
@@ -46,7 +46,7 @@ class Relay:
             raise web.HTTPTooManyRequests(text="too many requests wait for intake")
         self._running += 1
         try:
-            return await _Passage(self._caller, request, want).relay(self._intakes)
+            return await _Passage(self._caller, request, want).relay(self._intakes())
         finally:
             self._running -= 1
 
@@ -56,7 +56,7 @@ class Relay:
         async with self._queries:
             query = await read_message(request, UpstreamQuery, MAX_QUERY)
             trouble, said = "this cluster has no intake node", b""
-            for peer in self._intakes:
+            for peer in self._intakes():
                 try:
                     said = await self._caller.read(
                         peer.url, QUERY, query, patience=QUERY_SECONDS + 1, limit=MAX_ENCODED
