@@ -74,7 +74,7 @@ def vouch(names: Sequence[str], timeout: float) -> None:
 
 
 def _with_present_replicas(config: NodeConfig) -> NodeConfig:
-    """A backup shows a replica's whole token, since replicas of 0.3.0 take no other."""
+    """A backup shows a replica's token, so not at an address that may be a stranger's."""
     asking = ClientConfig(
         1, config.token, config.root, (), authorities=config.authorities, ca=config.ca
     )
@@ -106,14 +106,21 @@ def backup(folder: Path, config: NodeConfig) -> None:
     help="The backup's cluster is gone for good: use its object stores, erase in them, and"
     " post to its webhooks.",
 )
+@click.option(
+    "--trial",
+    is_flag=True,
+    help="Try another cluster's backup in this one, which keeps its own keys and tokens.",
+)
 def restore(
-    folder: Path, config: NodeConfig, without: Sequence[str], take_over_stores: bool
+    folder: Path, config: NodeConfig, without: Sequence[str], take_over_stores: bool, trial: bool
 ) -> None:
     """Fill one stopped, empty replica from a backup, and add what other nodes still know.
 
     This is for when a majority of the replicas have lost their data.
     """
-    restoring = backups.restore(config, folder.resolve(), without, note, take_over_stores)
+    if trial and take_over_stores:
+        raise UsageError("a trial takes nothing over")
+    restoring = backups.restore(config, folder.resolve(), without, note, take_over_stores, trial)
     _report(config, uvloop.run(restoring))
 
 

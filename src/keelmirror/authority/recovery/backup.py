@@ -1,6 +1,7 @@
 """Backups of a running authority: one version of the catalog, and every blob that it names."""
 
 import asyncio
+import re
 import shutil
 import time
 from collections.abc import Collection
@@ -13,7 +14,8 @@ import msgspec
 
 from keelmirror.authority.blobs.origin import OriginStore
 from keelmirror.authority.blobs.stores.bucket import Bucket
-from keelmirror.authority.recovery import restored_files
+from keelmirror.authority.recovery import restored_files, separate
+from keelmirror.authority.recovery.editor import Editor
 from keelmirror.authority.recovery.gathering import PATIENCE, Say
 from keelmirror.authority.recovery.lacking_files import Lacking, count_lacking_files
 from keelmirror.authority.recovery.repair import Repaired, rebuild, repair, starting_copy, stopped
@@ -64,6 +66,18 @@ def _check_label(config: NodeConfig, folder: Path) -> None:
         if (folder / LABEL).read_bytes() in (_label(config, n + 1) for n in range(FORMAT)):
             return
     raise KeelError(f"{folder} is not a backup of this cluster")
+
+
+def _check_foreign_label(config: NodeConfig, folder: Path) -> None:
+    label = (folder / LABEL).read_bytes() if (folder / LABEL).is_file() else b""
+    found = re.fullmatch(rb"format (\d{1,9}), cluster [0-9a-f]{32}\n", label)
+    if not (found and int(found[1]) <= FORMAT):
+        raise KeelError(f"{folder} is not a backup that this release reads")
+    if label == _label(config, int(found[1])):
+        raise KeelError(
+            f"a trial needs a cluster of its own, and {config.name} belongs to the backup's"
+            "\nnext: make one with `keel deploy`, and give one of its replicas' node.toml"
+        )
 
 
 async def backup(config: NodeConfig, folder: Path) -> Backup:
@@ -195,9 +209,15 @@ async def restore(
     without: Collection[str] = (),
     say: Say = lambda line: None,
     take_over_stores: bool = False,
+    trial: bool = False,
 ) -> Repaired:
-    """Fill a stopped and empty replica from a backup, and add what other nodes still know."""
-    _require_finished(config, folder)
+    """Fill a stopped and empty replica from a backup, and add what other nodes still know.
+
+    A `trial` is of another cluster's backup. It keeps its own keys, so that no machine or node
+    can take it for the original.
+    """
+    (_check_foreign_label if trial else _check_label)(config, folder)
+    _require_finished(folder)
     data = Path(config.dir)
     async with stopped(config) as caller:
         if Alarm(config).restoring:  # then all that is here comes from a backup
@@ -208,7 +228,8 @@ async def restore(
                 f"{data} is not empty: move it away first, or use `keel repair --backup`"
             )
         await _require_own_stores(config, caller, folder, take_over_stores)
-        own = await _catalog_of(folder, starting_copy(config))
+        own = await _catalog_of(folder, starting_copy(config), trial)
+        origin = None if trial else _origin_if_sound(folder)
 
         def check(copies: list[CatalogWriter]) -> None:
             if own is None:
@@ -225,7 +246,7 @@ async def restore(
             copy_files,
             check,
             take_over_stores=take_over_stores,
-            backed_up=origin.replicas if (origin := _origin_if_sound(folder)) else [],
+            backed_up=origin.replicas if origin else [],
         )
 
 
@@ -239,7 +260,8 @@ async def repair_with(
     config: NodeConfig, folder: Path, without: Collection[str], say: Say
 ) -> Repaired:
     """A repair that also merges a backup, and so keeps all that the replica has."""
-    _require_finished(config, folder)
+    _check_label(config, folder)
+    _require_finished(folder)
 
     async def open_backup(caller: Caller) -> CatalogWriter:
         await _require_own_stores(config, caller, folder, take_over=True)
@@ -252,8 +274,7 @@ async def repair_with(
     )
 
 
-def _require_finished(config: NodeConfig, folder: Path) -> None:
-    _check_label(config, folder)
+def _require_finished(folder: Path) -> None:
     if not _catalog_file(folder).exists():
         raise KeelError(f"the backup in {folder} was never finished")
 
@@ -264,7 +285,7 @@ def _catalog_file(folder: Path) -> Path:
     ) / "data.mdb"
 
 
-async def _catalog_of(folder: Path, copy: NodeConfig) -> CatalogWriter | None:
+async def _catalog_of(folder: Path, copy: NodeConfig, trial: bool = False) -> CatalogWriter | None:
     """A copy, since LMDB would write to the backup in opening it. None if it is damaged."""
     generation = store.new_generation(catalog_folder(copy))
     shutil.copyfile(_catalog_file(folder), generation / "data.mdb")
@@ -275,6 +296,11 @@ async def _catalog_of(folder: Path, copy: NodeConfig) -> CatalogWriter | None:
     origin = store.unlinked_generation(folder / "catalog") and _origin_if_sound(folder)
     if origin and catalog.view().version < origin.version:
         raise KeelError(f"{folder} was only partly copied: it lacks version {origin.version}")
+    if trial:
+        (editor := Editor(catalog.catalog, catalog.root(1))).catch_up()
+        separate.adopt(copy, editor.plan)
+        editor.save()
+        catalog.forget_roots()
     return catalog
 
 

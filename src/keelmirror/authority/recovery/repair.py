@@ -156,7 +156,7 @@ async def rebuild(
                 "it shares no node with the backup's cluster, so its members are those of node.toml"
             )
             separate.list_own_members(config, base.plan)
-            say("for a trial, use a new KEEL_HOME: one that has seen the copy refuses the original")
+            say("a machine that uses it then refuses the original: a trial takes --trial")
         if unfinished != REPAIRING:  # nothing shows whether it is a trial
             base.plan.put_setting(*TRIAL, b"" if take_over_stores else b"%d" % start)
             hooks = base.plan.setting(CLUSTER_SETTINGS, WEBHOOKS_SETTING)
