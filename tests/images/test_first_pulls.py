@@ -1,4 +1,4 @@
-"""Charts below the minimum age, and layers that upstream is slow to send."""
+"""Charts below the minimum age, layers that upstream is slow to send, and tags that move."""
 
 import json
 import os
@@ -14,9 +14,9 @@ from tests.images.test_copies import manifest
 from tests.images.test_pull_through import Hub, hub, theirs
 from tests.support.agent import RunningAgent
 from tests.support.cluster import clean_environment, eventually, run
-from tests.support.images import Content, Repository, image, layer
+from tests.support.images import INDEX, Content, Repository, image, layer
 from tests.support.packages import tar_bytes
-from tests.support.tools import HELM
+from tests.support.tools import CRANE, HELM
 
 __all__ = ["hub", "theirs"]
 
@@ -89,3 +89,39 @@ def test_a_slow_layer_is_answered_before_it_has_come(cluster, hub, theirs, monke
         answered.set()
         with pytest.raises((IncompleteRead, ConnectionError)) if is_revoked else nullcontext():
             assert answer.read() == part.data
+
+
+def for_platforms(**images):
+    listed = [
+        it.descriptor | {"platform": {"os": "linux", "architecture": name}}
+        for name, it in images.items()
+    ]
+    document = {"schemaVersion": 2, "mediaType": INDEX, "manifests": listed}
+    return Content(INDEX, json.dumps(document).encode(), tuple(images.values()))
+
+
+def test_a_pulled_tag_that_has_moved_and_was_looked_at_outlasts_an_outage(
+    cluster, hub, theirs, address, tool, monkeypatch
+):
+    def pull():
+        return tool(CRANE, "pull", "--platform=linux/arm64", f"{address}:v1", "image.tar")
+
+    def is_admitted(part):
+        target = f"pkg:oci/docker.io/{theirs.name}@{part.digest}"
+        return cluster.keel("log", "--json", target, code=None).json.get("events")
+
+    for tag in ("v1", "unused"):
+        theirs.push(for_platforms(amd64=image(), arm64=image()), tag)
+    eventually(lambda: not pull().returncode)
+    eventually(lambda: not tool(CRANE, "digest", f"{address}:unused").returncode)
+    unused, wanted, other = image(), image(), image()
+    for tag, new in (
+        ("unused", for_platforms(arm64=unused)),
+        ("v1", for_platforms(arm64=wanted, amd64=other)),
+    ):
+        theirs.push(new, tag)
+        eventually(lambda t=tag, n=new: n.digest in tool(CRANE, "digest", f"{address}:{t}").stdout)
+    eventually(lambda: all(map(is_admitted, wanted.within)))
+    assert not [it for it in (unused, other) if any(it.digest in asked for asked in hub.asked)]
+    monkeypatch.setattr(hub, "instead", lambda _: (503, {}, b"down"))
+    assert not pull().returncode

@@ -7,7 +7,7 @@ import pytest
 from tests.intake.test_other_indexes import install_by_default
 from tests.support.cluster import eventually
 from tests.support.tools import js_path
-from tests.support.upstream import Said, running_upstream
+from tests.support.upstream import Said, as_json, running_upstream
 
 
 def with_vendor(site, vendor, *options, login=""):
@@ -174,6 +174,19 @@ def test_a_new_registry_that_answers_only_its_ping_passes_no_name_on(make_site, 
     site.fetch("pkg:npm/billing@1.0.0", code=6)
     del team.twists["/npm/[^-].*"]
     assert [*site.fetch("pkg:npm/billing@1.0.0").files.values()] == [*team.files.values()]
+    site.fetch("pkg:npm/lib@1.0.0")
+
+
+def test_a_new_registry_with_only_a_search_passes_names_on_once_a_result_answers(make_site, team):
+    site = make_site(refresh=3600)
+    site.upstream.add_npm("lib"), site.upstream.add_npm("billing", files={"theirs": ""})
+    team.add_npm("billing")
+    found = as_json({"objects": [{"package": {"name": "billing"}}]})
+    team.twists = {"/npm/-/v1/search.*": lambda _: found, "/npm/-/all": lambda _: Said(404)}
+    team.twists["/npm/[^-].*"] = lambda _: Said(404)
+    with_vendor(site, team)
+    site.fetch("pkg:npm/billing@1.0.0", code=6)
+    del team.twists["/npm/[^-].*"]
     site.fetch("pkg:npm/lib@1.0.0")
 
 

@@ -103,6 +103,7 @@ class UpstreamProtocol(Protocol):
     ACCEPT: str = "*/*"
     PROBE: str = "/"  # a path at which the registry itself answers
     NAME_LISTS: tuple[str, ...] = ()  # paths that may list its projects
+    SEARCHES: tuple[str, ...] = ()  # and some of them. `read_names` reads both
     PUBLIC_CHANGES: str = ""  # the public registry's feed of changes
     TAKEDOWNS: tuple[int, ...] = (451,)  # the statuses for one, besides 404 and 410
     WITNESS: str  # a small and long-lived public project

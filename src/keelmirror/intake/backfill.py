@@ -7,8 +7,6 @@ a stop of those reaches a tarball only by its manifest.
 import asyncio
 import logging
 import os
-import random
-from contextlib import aclosing
 from hashlib import sha256
 from pathlib import Path
 
@@ -19,14 +17,13 @@ from keelmirror.ecosystems.manifest import MAX_MANIFEST, decode_manifest, encode
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import Remote
 from keelmirror.errors import KeelError
+from keelmirror.intake.admitted_bytes import download
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.work import ProcessPool
-from keelmirror.node.pulling import read_large
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Blob, Entry, State
 from keelmirror.verify.seals import FEED_SETTINGS
-from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.http import Caller
 from keelmirror.wire.writes import AnyOp, FeedRead, Inspected, Take
 
@@ -37,7 +34,6 @@ BATCH = 200  # files in one write, since every version goes out to every client
 PAUSE_SECONDS = 0.05  # after each file
 LOOK_SECONDS = 1
 MAX_RETRY_SECONDS = 600
-PATIENCE = 20.0
 
 
 def _mark(prefix: bytes) -> FeedRead:
@@ -142,9 +138,9 @@ class BundleBackfill:
         path, manifest = self._spool / os.urandom(12).hex(), b""
         try:
             if entry.manifest:
-                await self._download(entry.manifest, path)
+                await download(self._signed_catalog, self._caller, entry.manifest, path)
                 manifest = path.read_bytes()
-            await self._download(entry.blob, path)
+            await download(self._signed_catalog, self._caller, entry.blob, path)
             right = await self._workers.run(_corrected, entry, manifest, path)
         finally:
             path.unlink(missing_ok=True)
@@ -158,34 +154,6 @@ class BundleBackfill:
             await self._saver.save([take], {blob: right})  # alone, as it may be refused
         elif not entry.inspected:
             self._ops.append(Inspected(str(file), entry.digest))
-
-    async def _download(self, blob: Blob, path: Path) -> None:
-        """From a replica, since upstream may have lost the file or changed it."""
-        if not blob.size:  # no range of it can be asked for
-            path.write_bytes(b"")
-            return
-        replicas, why = (
-            self._signed_catalog.config.authorities,
-            "its bytes do not match their digest",
-        )
-        query = f"?version={self._signed_catalog.view().version}"
-        for replica in random.sample(replicas, len(replicas)):
-            digest, chunks = (
-                sha256(),
-                read_large(self._caller, replica.url, blob, 0, PATIENCE, query),
-            )
-            try:
-                async with aclosing(chunks):
-                    with path.open("wb") as file:
-                        async for chunk in chunks:
-                            digest.update(chunk)
-                            file.write(chunk)
-            except NODE_FAILURES as error:
-                why = describe(error)
-            else:
-                if digest.digest() == blob.digest:
-                    return
-        raise KeelError(f"no replica sends it: {why}")
 
 
 def _corrected(entry: Entry, manifest: bytes, path: Path) -> bytes | str | None:

@@ -29,8 +29,10 @@ from keelmirror.ecosystems.reserving import upstream_names
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Rejected, UsageError
 from keelmirror.intake.admission import ADMITTED
+from keelmirror.intake.admitted_bytes import download
 from keelmirror.intake.image_ages import ImageAges
 from keelmirror.intake.image_registry import ImageRegistry
+from keelmirror.intake.moved_tags import MovedTags
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.refresh import AWAITED_SECONDS, GAP_SECONDS
 from keelmirror.intake.saving import Saver
@@ -40,6 +42,7 @@ from keelmirror.intake.web import Absent, NotFound, Trouble
 from keelmirror.intake.work import Rounds
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State
+from keelmirror.wire.http import Caller
 from keelmirror.wire.queries import UNPACKED
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import Take, TakeManifest, TakeTag
@@ -60,7 +63,12 @@ class ImageAdmitter:
     """Each method that saves returns the index of a beat that has the result, or 0."""
 
     def __init__(
-        self, reconciler: Reconciler, registries: list[ImageRegistry], saver: Saver, spool: Path
+        self,
+        reconciler: Reconciler,
+        registries: list[ImageRegistry],
+        saver: Saver,
+        caller: Caller,
+        spool: Path,
     ) -> None:
         self._reconciler, self._saver, self._spool = reconciler, saver, spool
         self._registries = {it.source: it for it in registries}
@@ -70,13 +78,19 @@ class ImageAdmitter:
         self._turns = {it: asyncio.Semaphore(SPOOLED_BLOBS) for it in registries}
         self._unread = UnreadIndexes(reconciler, self._list_if_there)
         self._layers = StoppedLayers(reconciler, spool, self._download)
+        self._caller, self._moved = (
+            caller,
+            MovedTags(self._leaves, self._admit, self._read_admitted),
+        )
 
     def __len__(self) -> int:
         return len(self._takes) + len(self._looks)
 
     async def run(self) -> None:
         if self._registries:
-            await self._unread.run()
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._unread.run())
+                group.create_task(self._moved.run())
 
     def _place(self, target: Target) -> tuple[ImageRegistry, str]:
         """Runtimes put a host before a short name, so the company's own is no host's either."""
@@ -138,7 +152,10 @@ class ImageAdmitter:
             await self._admit(tag, digest, MANIFEST)
             if old and self._is_kept_out_by_repository(new, digest):
                 return 0
-        return await self._move(tag, new)
+        index = await self._move(tag, new)
+        if old and new:
+            self._moved.note(old, new)
+        return index
 
     @staticmethod
     async def _resolve(registry: ImageRegistry, name: str, tag: Target, *, is_known: bool) -> bytes:
@@ -258,6 +275,11 @@ class ImageAdmitter:
     async def _download(self, repository: Target, digest: bytes, path: Path) -> None:
         registry, name = self._place(repository)
         await registry.download(name, digest, path)
+
+    async def _read_admitted(self, blob: Blob) -> bytes:
+        with tempfile.NamedTemporaryFile(dir=self._spool) as spool:
+            await download(self._reconciler.signed_catalog, self._caller, blob, Path(spool.name))
+            return Path(spool.name).read_bytes()
 
     def _compare(self, file: Target, blob: Blob) -> None:
         if blob.digest != file.digest:

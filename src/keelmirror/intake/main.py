@@ -135,7 +135,9 @@ class Intake:
         self._registries = Registries(self._reconciler, registries, self._saver)
         self._index = CatalogIndex(self._reconciler, self._registries)
         self._notary = Notary(catalog_writer, [*registries, *image_registries], self._saver)
-        self._images = ImageAdmitter(self._reconciler, image_registries, self._saver, spool)
+        self._images = ImageAdmitter(
+            self._reconciler, image_registries, self._saver, self._caller, spool
+        )
         self._foreign = ForeignFiles(self._reconciler, self._registries, self._saver)
         self._refreshers = {
             it.registry.name: Refresher(

@@ -106,8 +106,17 @@ class Registry:
 
         `failed` hears of the answers that do not show that it has no list.
         """
+        return await self._names_at(self.protocol.NAME_LISTS, failed)
+
+    async def search(self) -> list[str]:
+        """Some of its projects, if it has a search. Finding none shows nothing. Raises Silent."""
+        return await self._names_at(self.protocol.SEARCHES, id) or []
+
+    async def _names_at(
+        self, paths: tuple[str, ...], failed: Callable[[Trouble], object]
+    ) -> list[str] | None:
         names = None
-        for path in self.protocol.NAME_LISTS:
+        for path in paths:
             try:
                 reply = await self.web.page(
                     self.base + path, self.protocol.ACCEPT, source=self.base

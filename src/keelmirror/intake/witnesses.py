@@ -125,7 +125,8 @@ class Witnesses:
         if await self._first_answering([*known, self._listed, registry.protocol.WITNESS]):
             return _Round(True)
         names = self._some_of((listed := await registry.names()) or [])
-        others = [it for it in names if it not in self.denied]
+        found = self._some_of(await registry.search()) if listed is None else names
+        others = [it for it in found if it not in self.denied]
         self._listed = await self._first_answering(others[:WITNESSES])
         if self._listed:
             return _Round(True)

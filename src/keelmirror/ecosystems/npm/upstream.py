@@ -32,6 +32,7 @@ from keelmirror.verify.leaves import Blob
 ACCEPT = "application/json"
 PROBE = "/-/ping"
 NAME_LISTS: tuple[str, ...] = ("/-/verdaccio/data/packages", "/-/all")  # npm once had the second
+SEARCHES: tuple[str, ...] = tuple(f"/-/v1/search?text={it}&size=20" for it in "ea")
 PUBLIC_CHANGES = "https://replicate.npmjs.com/registry"
 TAKEDOWNS: tuple[int, ...] = (451,)
 WITNESS = "ms"
@@ -90,8 +91,10 @@ def is_registry(start: bytes) -> bool:
 
 
 def read_names(body: bytes) -> list[str]:
-    """The packages of `/-/all`, or of Verdaccio's list."""
+    """The packages of `/-/all`, of Verdaccio's list, or of a search."""
     page = msgspec.json.decode(body)
+    if isinstance(page, dict) and isinstance(page.get("objects"), list):
+        return [found["package"]["name"] for found in page["objects"]]
     if isinstance(page, dict):
         return [name for name in page if name[0] != "_"]
     return [found["name"] for found in page]

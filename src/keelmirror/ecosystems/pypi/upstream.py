@@ -38,6 +38,7 @@ from keelmirror.wire.writes import MAX_FILE_BYTES
 ACCEPT = "application/vnd.pypi.simple.v1+json, application/vnd.pypi.simple.v1+html;q=0.2, text/html;q=0.1"  # noqa: E501
 PROBE = "/"
 NAME_LISTS: tuple[str, ...] = (PROBE,)
+SEARCHES: tuple[str, ...] = ()
 PUBLIC_CHANGES = "https://pypi.org/pypi"
 TAKEDOWNS: tuple[int, ...] = (451,)
 WITNESS = "six"
