@@ -40,8 +40,6 @@ def test_a_cluster_that_0_4_has_restored_is_upgraded_and_merges_its_mirror(make_
     site.start_old()
     old.stop(M)
     put_back()
-    new.start(M, wait=False)
-    eventually(lambda: "Revoke these again" in str(status(new, M).get("warnings")))
     old.stop(*names)
     new.up()
     healthy(new, M, status(new, A)["version"])

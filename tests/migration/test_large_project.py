@@ -7,6 +7,7 @@ from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.catalog.view import FORMAT_SETTING
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
+    PREVIOUS_FORMAT,
     Entry,
     Hold,
     HoldSource,
@@ -36,7 +37,7 @@ def test_no_version_takes_all_of_it_and_every_held_file_stays_held(tmp_path, mon
 
     more = True
     while more:
-        more = migration.advance(plan := Overlay(offline.catalog.view()))
+        more = migration.advance(plan := Overlay(offline.catalog.view()), PREVIOUS_FORMAT)
         assert sum(type(leaf) is Entry for leaf in plan.changes.values()) <= PART
         offline.put(plan.changes)
 

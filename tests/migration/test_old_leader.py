@@ -79,8 +79,8 @@ def test_a_command_of_0_5_0_that_waits_undoes_nothing_under_this_leader(make_pre
     write(cluster, Stop("hold", project, "odd"))
     late = partial(waiting, old, after=PROMPT_SECONDS)  # it takes a sooner write for earlier
     said = late(["release", project], lambda: write(cluster, Stop("hold", project, "bad")))
-    assert said.returncode == 3
+    assert said.returncode == 4 and "nothing was changed" in said.stderr
     words = "revoke", project, "--all-versions", *WHY
     said = late(words, lambda: publish(cluster, [upload("ours", "2.0")]))
-    assert said.returncode == 1 and "run this again" in said.stderr
+    assert said.returncode == 4 and "run this again" in said.stderr
     assert_states(cluster, {OURS: "held", f"{project}@2.0": "held"})

@@ -3,6 +3,7 @@
 import copy
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -93,7 +94,9 @@ def test_an_older_client_says_so_and_installs_nothing(outgrown, released, previo
 
 @pytest.mark.parametrize("reads", [1, 5])
 def test_old_nodes_refuse_upgraded_data_and_leave_it_whole(make_old, make_previous, reads):
-    site = (make_old if reads == 1 else make_previous)(intake=True, authorities=3)
+    site = (make_old if reads == 1 else partial(make_previous, signers=0))(
+        intake=True, authorities=3
+    )
     old, new = site.old, site.new
     old.publish(*(wheel(site.dist, name) for name in NAMES))
     site.upgrade()
@@ -105,7 +108,7 @@ def test_old_nodes_refuse_upgraded_data_and_leave_it_whole(make_old, make_previo
     new.down()
 
     def roots():
-        for name in sorted(set(new.names()) - set(new.names("signer"))):
+        for name in new.names():
             with site.catalog(name) as catalog:
                 yield catalog.view().record
 
