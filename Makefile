@@ -31,7 +31,8 @@ CONDA_PROGRAMS := $(patsubst FORGE_%,.venv/%/installed,$(filter FORGE_%,$(.VARIA
 
 setup: .venv/installed .venv/js/installed .venv/devpi/installed .venv/poetry/installed \
 	.venv/samples/installed .venv/projects/installed .venv/maven-repo/installed .venv/bundler/installed \
-	.venv/old-mvn/installed .venv/older-js/installed .venv/pdm/installed $(PROGRAMS) $(CONDA_PROGRAMS)
+	.venv/old-mvn/installed .venv/older-js/installed .venv/pdm/installed .venv/kubernetes/installed \
+	$(PROGRAMS) $(CONDA_PROGRAMS)
 
 .venv/installed: pyproject.toml requirements/dev.txt $(wildcard src/keelmirror/*.[ch] src/keelmirror/*/*.[ch])
 	test -x $(BIN)/uv || { $(PYTHON) -m venv .venv && $(BIN)/pip install --quiet $(UV); }
@@ -57,7 +58,7 @@ client: .venv/installed .venv/bundler/installed
 	cd $(@D) && $(NPM) ci
 	touch $@
 
-.venv/devpi/installed .venv/poetry/installed .venv/pdm/installed: .venv/%/installed: requirements/%.txt | .venv/installed
+.venv/devpi/installed .venv/poetry/installed .venv/pdm/installed .venv/kubernetes/installed: .venv/%/installed: requirements/%.txt | .venv/installed
 	$(BIN)/uv venv --quiet --clear --python .venv $(@D)
 	$(BIN)/uv pip install --quiet --python $(@D) --compile-bytecode -r $<
 	touch $@
@@ -102,6 +103,7 @@ lock: .venv/installed
 	$(LOCK) requirements/devpi.in -o requirements/devpi.txt
 	$(LOCK) requirements/poetry.in -o requirements/poetry.txt
 	$(LOCK) requirements/pdm.in -o requirements/pdm.txt
+	$(LOCK) requirements/kubernetes.in -o requirements/kubernetes.txt
 	cd requirements/js && $(NPM) install --package-lock-only --omit-lockfile-registry-resolved
 	cd requirements/older-js && $(NPM) install --package-lock-only --omit-lockfile-registry-resolved
 

@@ -18,7 +18,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: gateway
-          image: registry.example.com/keel-server:0.5.0
+          image: registry.example.com/keel-server:0.6.0
           args:
             - gateway
             - --listen=0.0.0.0:8443

@@ -10,7 +10,7 @@ spec:
       securityContext: { runAsUser: 20000, supplementalGroups: [10001] }
       containers:
         - name: build
-          image: registry.example.com/keel-jobs:0.5.0
+          image: registry.example.com/keel-jobs:0.6.0
           command: [keel, fetch, "pkg:npm/express@5.1.0", --to, /tmp/out] # or your build
           env:
             - { name: KEEL_IDENTITY_FILE, value: /run/keel/token }

@@ -19,7 +19,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: mirror
-          image: registry.example.com/keel-server:0.5.0
+          image: registry.example.com/keel-server:0.6.0
           args:
             - mirror
             - --join=/join/region.join

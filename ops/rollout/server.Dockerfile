@@ -1,4 +1,4 @@
-# The image for mirrors and gateways. Build it at the root of this repository.
+# The image for nodes and gateways. Build it at the root of this repository.
 ARG BUILDER=docker.io/library/python:3.13-bookworm
 ARG BASE=docker.io/library/python:3.13-slim-bookworm
 

@@ -24,6 +24,7 @@ SKOPEO = VENV / "skopeo/skopeo"
 CRANE = VENV / "crane/crane"
 ORAS = VENV / "oras/oras"
 HELM = VENV / "helm/helm"
+KUBERNETES_VALIDATE = VENV / "kubernetes/bin/kubernetes-validate"
 CONTAINERD = VENV / "containerd/containerd"
 DOCKER_REGISTRY = VENV / "docker-registry/docker-registry"
 # With runc, conmon, ctr and containerd's shim, unless the machine's own programs are used.
