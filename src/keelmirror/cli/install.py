@@ -7,6 +7,7 @@ import click
 
 from keelmirror.cli import installing
 from keelmirror.cli.options import json_option, timeout_option, was_given
+from keelmirror.errors import UsageError
 from keelmirror.home import ALLOW_UNKNOWN
 from keelmirror.install.trees.formats import LOCKFILES
 
@@ -57,6 +58,12 @@ from keelmirror.install.trees.formats import LOCKFILES
     help="Pass local archives and installed packages that have no file of the catalog's, unless"
     " they are stopped.",
 )
+@click.option(
+    "--sbom",
+    metavar="FILE",
+    type=click.Path(dir_okay=False),
+    help="Also write what was installed, in CycloneDX's JSON.",
+)
 @json_option
 @timeout_option
 def install(**options: Any) -> int:
@@ -67,6 +74,16 @@ def install(**options: Any) -> int:
     understand go to their installer, under `keel run`. So do those of Yarn, Bun, Poetry, PDM,
     Pipenv, Cargo and Go.
     """
+    if (sbom := options["sbom"]) is not None and not _can_write(sbom):
+        raise UsageError(
+            f"cannot write {sbom!r}: give --sbom a file in a folder that you may write"
+        )
     if options.pop("allow_unknown_files"):
         os.environ[ALLOW_UNKNOWN] = "1"  # for the installers that it runs too
     return installing.install(options | ({} if was_given("timeout") else {"timeout": None}))
+
+
+def _can_write(path: str) -> bool:
+    folder = os.path.dirname(path) or "."
+    is_new = bool(path) and not os.path.exists(path) and os.path.isdir(folder)
+    return os.access(folder if is_new else path, os.W_OK)

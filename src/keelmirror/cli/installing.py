@@ -78,7 +78,7 @@ def _install(options: Options) -> int:
     began, env, held = time.monotonic(), dict(os.environ), list["TreeLocks"]()
     leaves_agent = not options.get("no_agent")
     env |= held_by_ancestors(env)
-    likely = _likely_to_run_in(options, env)
+    likely, reports = _likely_to_run_in(options, env), []
     options = options | {"takes_leftovers": True, "runs_commands": True, "runs_builds": True}
     try:
         if likely:
@@ -88,10 +88,15 @@ def _install(options: Options) -> int:
         while True:
             options = options | {"began": time.time_ns()}
             report = _lay_and_complete(options, env, held)
+            reports.append(report)
             leaves_agent &= not (report["commands"] or "locks" in report)
             if not report["postponed"]:
                 break
             options = options | {"only": report["postponed"], "earlier": report}
+        if options.get("sbom"):
+            from keelmirror.cli.sbom import write_sbom
+
+            write_sbom(options, reports)
     finally:
         if commands := sys.modules.get("keelmirror.cli.install_commands"):
             commands.close_unused()
@@ -384,6 +389,7 @@ def _here(
         from keelmirror.install import messages, pipeline, planning
         from keelmirror.install.locks import TreeLocks
         from keelmirror.install.relay import Relay
+        from keelmirror.install.reporting import reported
 
         request = planning.request_of(options, os.getcwd(), env, home)
         loop = asyncio.get_running_loop()
@@ -397,9 +403,10 @@ def _here(
             expect_commands=gated.expect, relay=relay if options.get("runs_builds") else None
         )
         held.append(locks := TreeLocks(env))
-        installed = await pipeline.install(
+        installing = pipeline.install(
             client, request, locks, require_clear, show, begun, None, move_names
         )
+        installed = await reported(installing, client, request, options)
         messages.finish_unless_commands(installed)
         if not options.get("no_agent"):
             messages.leave_uses(installed, home)

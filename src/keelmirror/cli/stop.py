@@ -17,6 +17,7 @@ from keelmirror.cli.targets import (
     ecosystem_option,
     from_option,
     gather,
+    skip_option,
     targets_argument,
     with_builds,
 )
@@ -51,7 +52,7 @@ seen_option = click.option(
 dry_run_option = click.option("--dry-run", is_flag=True, help="Only show what it would hit.")
 TARGETS = (
     "A TARGET is sha256:HEX or a package URL, such as pkg:pypi/requests@2.32.3, or a pin, such as"
-    " requests==2.32.3 or chalk@5.6.1. A list may also be a table with a header."
+    " requests==2.32.3 or chalk@5.6.1. A list may also be a table with a header, and have ranges."
 )
 
 
@@ -59,6 +60,7 @@ TARGETS = (
 @targets_argument
 @from_option
 @ecosystem_option
+@skip_option
 @reason_option
 @click.option("--yes", "-y", is_flag=True, help="Do not ask.")
 @dry_run_option
@@ -75,6 +77,7 @@ def revoke(
     texts: Sequence[str],
     lists: Sequence[Path],
     ecosystem: str | None,
+    skips_others: bool,
     reason: str,
     yes: bool,
     dry_run: bool,
@@ -85,7 +88,7 @@ def revoke(
     timeout: float,
 ) -> None:
     """Revoke files for good, under every name that their bytes have."""
-    targets = gather(texts, lists, ecosystem, stopping=True)
+    targets = gather(texts, lists, ecosystem, stopping=True, skips_others=skips_others)
     for target in targets:
         if target.digest is None and target.version is None and not all_versions:
             raise UsageError(
@@ -118,6 +121,7 @@ def revoke(
 @targets_argument
 @from_option
 @ecosystem_option
+@skip_option
 @reason_option
 @click.option("--yes", "-y", is_flag=True, hidden=True, expose_value=False)
 @dry_run_option
@@ -129,6 +133,7 @@ def hold(
     texts: Sequence[str],
     lists: Sequence[Path],
     ecosystem: str | None,
+    skips_others: bool,
     reason: str,
     dry_run: bool,
     seen: int | None,
@@ -140,7 +145,7 @@ def hold(
 
     A package URL without a version means the whole project, future releases too.
     """
-    targets = gather(texts, lists, ecosystem, stopping=True)
+    targets = gather(texts, lists, ecosystem, stopping=True, skips_others=skips_others)
     start = 0 if dry_run else starting_version(seen)
     doubts: list[Refusal] = []
     targets = with_builds(targets, timeout, stopping=True, doubts=None if dry_run else doubts)
@@ -155,6 +160,7 @@ def hold(
 @targets_argument
 @from_option
 @ecosystem_option
+@skip_option
 @click.option("--reason", default="", callback=_checked_reason, help="For `keel log`.")
 @seen_option
 @wait_option
@@ -164,6 +170,7 @@ def release(
     texts: Sequence[str],
     lists: Sequence[Path],
     ecosystem: str | None,
+    skips_others: bool,
     reason: str,
     seen: int | None,
     wait: bool,
@@ -174,7 +181,8 @@ def release(
 
     What an advisory or upstream's removal holds takes `keel review --release`.
     """
-    targets, start = gather(texts, lists, ecosystem), starting_version(seen)
+    targets = gather(texts, lists, ecosystem, skips_others=skips_others)
+    start = starting_version(seen)
     ops = [Stop("release", str(target), reason) for target in with_builds(targets, timeout)]
     save(ops, "Released", wait, as_json, timeout, start)
 

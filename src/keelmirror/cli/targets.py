@@ -8,12 +8,17 @@ from typing import TYPE_CHECKING
 import click
 
 from keelmirror.cli.options import FILE
-from keelmirror.cli.report import note
+from keelmirror.cli.report import count, note
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.linked import is_linked, is_tag
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
-from keelmirror.toolchains.scan.target_lists import read_line, read_targets
+from keelmirror.toolchains.scan.target_lists import (
+    OtherEcosystem,
+    VersionRange,
+    read_line,
+    read_targets,
+)
 from keelmirror.verify.leaves import Entry, Project
 
 if TYPE_CHECKING:
@@ -34,6 +39,12 @@ from_option = click.option(
 ecosystem_option = click.option(
     "--ecosystem", type=click.Choice(list(ECOSYSTEMS), False), help="Of targets that name none."
 )
+skip_option = click.option(
+    "--skip-other-ecosystems",
+    "skips_others",
+    is_flag=True,
+    help="Name the rows of ecosystems that keel does not serve, and pass over them.",
+)
 
 
 def gather(
@@ -42,11 +53,19 @@ def gather(
     ecosystem: str | None = None,
     *,
     stopping: bool = False,
+    skips_others: bool | None = None,
 ) -> list[Target]:
-    """The targets named directly and in files, each once."""
+    """The targets named directly and in files, each once.
+
+    A command that has the option `skips_others` also takes ranges, which `with_builds` resolves.
+    """
+    allowed = [] if skips_others is None else [VersionRange, *[OtherEcosystem] * skips_others]
     targets = [target for text in texts for target in read_line(text.strip(), ecosystem)]
     for path in lists:
-        targets += read_targets("/dev/stdin" if str(path) == "-" else path, ecosystem)
+        targets += read_targets("/dev/stdin" if str(path) == "-" else path, ecosystem, allowed)
+    if others := [f"{it.ecosystem} {it.project}" for it in targets if type(it) is OtherEcosystem]:
+        note(f"Passed over {count(len(others), 'row')} of other ecosystems: {', '.join(others)}")
+        targets = [it for it in targets if type(it) is not OtherEcosystem]
     if not targets:
         raise UsageError("name a target, such as pkg:pypi/requests@2.32.3")
     if scanned := [it for it in targets if it.project and it.digest]:
@@ -71,6 +90,10 @@ def with_builds(
     If no mirror shows that it has the newest builds, a stop asks the authority. If they are still
     unknown, that is added to `doubts`, or else refused.
     """
+    if any(type(it) is VersionRange for it in targets):
+        from keelmirror.cli.version_ranges import with_versions
+
+        targets = with_versions(targets, timeout, stopping, doubts)
     targets = _with_images(targets, timeout, stopping, revoking)
     series = [it for it in targets if it.is_series]
     if not series:

@@ -7,48 +7,83 @@ from pathlib import Path
 import click
 import uvloop
 
+from keelmirror.cli.installed import install_lines
 from keelmirror.cli.options import Ago, json_option, since_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import Failure, count, finish, say, table
-from keelmirror.cli.targets import SHOWN, from_option, gather, targets_argument, with_builds
+from keelmirror.cli.targets import (
+    SHOWN,
+    ecosystem_option,
+    from_option,
+    gather,
+    skip_option,
+    targets_argument,
+    with_builds,
+)
 from keelmirror.config import load_client_config
 from keelmirror.errors import Cause, inert
-from keelmirror.incident.who import Row, find_fetchers
+from keelmirror.incident.installed import InstallAnswer, find_installs
+from keelmirror.incident.who import FetchReport, Row, find_fetchers
 from keelmirror.wire.incidents import Bundlers
 
 
 @click.command()
 @targets_argument
 @from_option
+@ecosystem_option
+@skip_option
+@click.option("--installed", is_flag=True, help="List where it was installed, also from a cache.")
+@click.option(
+    "--after-stop", is_flag=True, help="List only the installs that began after it was stopped."
+)
 @since_option
 @json_option
 @timeout_option
 def who(
-    texts: Sequence[str], lists: Sequence[Path], since: int | None, as_json: bool, timeout: float
+    texts: Sequence[str],
+    lists: Sequence[Path],
+    ecosystem: str | None,
+    skips_others: bool,
+    installed: bool,
+    after_stop: bool,
+    since: int | None,
+    as_json: bool,
+    timeout: float,
 ) -> None:
     """List the machines that mirrors sent these files to, and when. It takes the scope audit.
 
     A TARGET is sha256:HEX or a package URL, with or without a version. Files that bundle a copy of
     it count too. The answer ends with what it could not see.
     """
-    given = with_builds(gather(texts, lists), timeout)
-    config = load_client_config(to="inspect")
+    given = with_builds(gather(texts, lists, ecosystem, skips_others=skips_others), timeout)
+    question = load_client_config(to="inspect"), given, int(since or 0), timeout
     with progress("Asking the mirrors"):
         ago = since.seconds if isinstance(since, Ago) else 0
-        report = uvloop.run(find_fetchers(config, given, int(since or 0), timeout, ago=ago))
-    rows, mirrors, unlisted, bundlers, doubt = report
+        report = (
+            uvloop.run(find_installs(*question, ago=ago, after_stop=after_stop))
+            if installed or after_stop
+            else uvloop.run(find_fetchers(*question, ago=ago))
+        )
+    mirrors, unlisted = report.mirrors, report.unlisted
     if not any(each["since"] for each in mirrors):
         lines = ["no mirror answered", *map(inert, _gap_lines(mirrors)[:10])]
         code = Cause.UNAVAILABLE.value
         raise Failure("\n".join(lines), code, error="unavailable", mirrors=mirrors)
-    fields = report.fields()
+    fields, lines = report.fields(), list[str]()
     # "Nobody fetched it" would be the wrong answer to a misspelt name.
-    lines = _fetch_lines(rows) if len(unlisted) < len(given) else []
-    lines += bundler_lines(bundlers) + _coverage_lines(mirrors, doubt)
+    if len(unlisted) < len(given) and not as_json:
+        is_fetches = isinstance(report, FetchReport)
+        lines = _fetch_lines(fields["fetches"]) if is_fetches else install_lines(fields, len(given))
+    lines += bundler_lines(report.bundlers) + _coverage_lines(mirrors, report.doubt)
+    if isinstance(report, InstallAnswer):
+        lines += (f"  LACKING: {gap}" for gap in report.other_gaps())
+        if lists and not texts and len(unlisted) < len(given):
+            unlisted = []  # a vendor's list is mostly of what the catalog has never had
     lines += ["This answer is incomplete."] * (not fields["complete"])
     if unlisted:
         if not as_json:
-            say(*lines, *(f"  UNLISTED {target}" for target in unlisted))
+            rest = [f"  UNLISTED {count(len(unlisted), 'target')}: --json lists them"]
+            say(*lines, *(rest if unlisted[SHOWN:] else (f"  UNLISTED {it}" for it in unlisted)))
         which = unlisted[0] if len(unlisted) == 1 else count(len(unlisted), "target")
         message = f"no mirror that answered lists {which}: check the name and the version"
         raise Failure(

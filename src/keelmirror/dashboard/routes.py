@@ -7,23 +7,24 @@ import asyncio
 import re
 import time
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from importlib.resources import files
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
 
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
-from keelmirror.config import ClientConfig
 from keelmirror.dashboard import holds, packages, recent, session
 from keelmirror.dashboard.packages import Fields
 from keelmirror.dashboard.search import search
 from keelmirror.dashboard.shared_reads import SharedReads
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Damaged, Forbidden, KeelError, UsageError
+from keelmirror.incident.installed import find_installs
 from keelmirror.incident.review import read_alerts
-from keelmirror.incident.who import FetchReport, find_fetchers
+from keelmirror.incident.who import find_fetchers
 from keelmirror.node.bundled import as_installed, stopped_copies
 from keelmirror.node.health import LATE_PERIODS
 from keelmirror.node.monitor import SILENT_SECONDS, Monitor
@@ -52,6 +53,7 @@ HEADERS = {
     "X-Content-Type-Options": "nosniff",
 }
 
+T = TypeVar("T")
 Answer = Callable[[web.Request], Awaitable[object]]
 
 
@@ -72,6 +74,7 @@ class Dashboard:
         self._route("GET", "project", "read", self._project)
         self._route("GET", "history", "read", self._history)
         self._route("GET", "who", "audit", self._who)
+        self._route("GET", "installed", "audit", self._installed)
         self._route("GET", "review", "read", self._review)
         self._route("GET", "alerts", "revoke", self._alerts)
         self._route("POST", "hold", "revoke", self._hold)
@@ -156,8 +159,7 @@ class Dashboard:
         )
 
     async def _who(self, request: web.Request) -> Fields:
-        config, target = session.config_of(request, self._signed_catalog), _target(request)
-        report, silent = await self._fetchers(config, target, bool(request.query.get("wait")))
+        report, silent = await self._ask_mirrors(request, find_fetchers)
         view, stopped = self._signed_catalog.view(), (State.REVOKED, State.HELD)
         bundlers = [
             it
@@ -172,10 +174,17 @@ class Dashboard:
             "skipped": list(silent),
         }
 
-    async def _fetchers(
-        self, config: ClientConfig, target: Target, patient: bool
-    ) -> tuple[FetchReport, dict[str, str]]:
-        """Unless `patient`, it leaves out the mirrors that give no status, also from midway on."""
+    async def _installed(self, request: web.Request) -> Fields:
+        finding = partial(find_installs, after_stop=bool(request.query.get("after_stop")))
+        answer, silent = await self._ask_mirrors(request, finding)
+        return answer.fields() | {"now": time.time(), "skipped": list(silent)}
+
+    async def _ask_mirrors(
+        self, request: web.Request, find: Callable[..., Coroutine[Any, Any, T]]
+    ) -> tuple[T, dict[str, str]]:
+        """Unless told to wait, it leaves out the mirrors that give no status, also from midway."""
+        config, target = session.config_of(request, self._signed_catalog), _target(request)
+        patient = bool(request.query.get("wait"))
 
         async def silent() -> dict[str, str]:
             nodes = () if patient else (await self._monitor.health("mirror")).nodes
@@ -183,7 +192,7 @@ class Dashboard:
 
         parts, left_out = await and_builds(self._signed_catalog.view(), target), await silent()
         while True:
-            asking = asyncio.create_task(find_fetchers(config, parts, 0, WHO_SECONDS, left_out))
+            asking = asyncio.create_task(find(config, parts, 0, WHO_SECONDS, left_out))
             try:
                 while not (await asyncio.wait([asking], timeout=SILENT_SECONDS))[0]:
                     if (now := await silent()).keys() - left_out.keys():

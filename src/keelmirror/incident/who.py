@@ -12,6 +12,7 @@ from keelmirror.errors import Forbidden, KeelError, UsageError
 from keelmirror.incident.queries import ask_who, current_mirrors, read_bundlers
 from keelmirror.wire.calls import HttpError, describe
 from keelmirror.wire.incidents import Bundlers, Fetch, Fetchers, Who, utc
+from keelmirror.wire.installs import InstallMatches
 from keelmirror.wire.messages import MAX_BATCH
 
 Row = dict[str, Any]
@@ -56,23 +57,35 @@ async def find_fetchers(
         bundlers.gaps.append(f"{left_out:,} of the files that bundle them were not asked for")
     question = Who([*targets, *sorted(carriers)][:MAX_BATCH], since, ago)
     replies = await ask_who(config, [it for it in asked if it not in unasked], question, timeout)
+    mirrors, unlisted = coverage_of(replies, unasked, given)
+    answers = {_name(peer): it for peer, it in replies.items() if isinstance(it, Fetchers)}
+    # In a thread, since a replica may be the caller, and a fleet's answers are long.
+    rows = await asyncio.to_thread(_merged, answers)
+    return FetchReport(rows, mirrors, unlisted, bundlers, doubt)
+
+
+def coverage_of(
+    replies: Mapping[Peer, Fetchers | InstallMatches | Exception],
+    unasked: Mapping[Peer, str],
+    given: Sequence[Target],
+) -> tuple[list[Row], list[str]]:
+    """Each mirror with its gaps, and the targets that none lists."""
     named = {_name(peer): reply for peer, reply in replies.items()}
-    answers = {name: each for name, each in named.items() if isinstance(each, Fetchers)}
+    answers = {name: each for name, each in named.items() if not isinstance(each, Exception)}
     if not answers and any(
         isinstance(it, HttpError) and it.status in (401, 403) for it in named.values()
     ):
         raise Forbidden("`keel who` needs a valid token with the scope audit, as admin.toml has")
     lacked = [set(each.unlisted) for each in answers.values()]
-    unlisted = [it for it in targets if lacked and all(it in each for each in lacked)]
-    mirrors = [_coverage(name, reply, set(unlisted)) for name, reply in named.items()]
+    nowhere = set.intersection(*lacked) if lacked else set()
+    unlisted = [it for it in map(str, given) if it in nowhere]
+    mirrors = [_coverage(name, reply, nowhere) for name, reply in named.items()]
     mirrors += [_coverage(_name(peer), KeelError(why)) for peer, why in unasked.items()]
     removed = {name: when for each in answers.values() for name, when in each.removed.items()}
     for name in sorted(removed.keys() - {each["name"] for each in mirrors}):
         why = f"it was removed at {utc(removed[name])}, with its access log"
         mirrors.append(_coverage(name, KeelError(why)))
-    # In a thread, since a replica may be the caller, and a fleet's answers are long.
-    rows = await asyncio.to_thread(_merged, answers)
-    return FetchReport(rows, mirrors, _without_series(unlisted, given), bundlers, doubt)
+    return mirrors, _without_series(unlisted, given)
 
 
 def _without_series(unlisted: list[str], given: Sequence[Target]) -> list[str]:
@@ -94,8 +107,10 @@ def bundler_fields(bundlers: Bundlers) -> Row:
     return {"bundled_in": bundlers.found, "bundles_unread": bundlers.gaps}
 
 
-def _coverage(name: str, reply: Fetchers | Exception, unlisted: Container[str] = ()) -> Row:
-    if not isinstance(reply, Fetchers):
+def _coverage(
+    name: str, reply: Fetchers | InstallMatches | Exception, unlisted: Container[str] = ()
+) -> Row:
+    if isinstance(reply, Exception):
         return {"name": name, "since": None, "gaps": [describe(reply)]}
     behind = [f"its catalog lacks {target}" for target in reply.unlisted if target not in unlisted]
     return {"name": name, "since": utc(reply.since), "gaps": reply.gaps[:10] + behind[:10]}

@@ -67,6 +67,9 @@ def report_of(
         "leftovers": [tuple(it) for it in installed.leftovers],
         "downloaded": (installed.downloaded_files, installed.downloaded_bytes),
     }
+    if options.get("sbom"):
+        laid = [(it.layout.ecosystem, it.layout.root) for it in trees]
+        report["contents"] = pickle.dumps((laid, installed.files if trees else ()))
     if not options.get("as_json"):
         return report | {"summary": [inert(line) for line in _lines(installed)]}
     commands = [*earlier.get("commands", ()), *commands]

@@ -61,6 +61,8 @@ class Installed(NamedTuple):
     postponed_for: Sequence[Refusal] = ()  # the stops for which its scripts do without those
     warnings: Sequence[str] = ()
     leftovers: Sequence[Leftover] = ()  # if there are any, nothing is installed until they are out
+    staying: Sequence[Holding] = ()  # what the trees have besides their archives
+    files: Sequence[Entry] = ()  # those archives
 
     def counting(self, earlier: "Installed") -> "Installed":
         return self._replace(
@@ -222,6 +224,8 @@ async def _attempt(
                 roots = [tree.layout.root for tree in trees]
                 async with finding_leftovers(holdings, request, roots, require_clear):
                     await judge_staying(holdings)
+            owners = (tree for tree in trees for _ in tree.archives)
+            laid = [it for at, it in zip(owners, stager.entries, strict=True) if not at.instead]
             instead += (command for tree in trees for command in tree.instead)
             trees = [tree for tree in trees if not tree.instead]
             done = Installed([], instead, head, stager.downloaded_files, stager.downloaded_bytes)
@@ -234,7 +238,7 @@ async def _attempt(
                     return waiting._replace(postponed_for=refused.refusals)
             for tree in trees:
                 await in_thread(tree.staging.commit, tree.changes)
-            return done._replace(trees=trees)
+            return done._replace(trees=trees, staying=holdings, files=laid)
     except OSError as error:
         paths = [*filter(None, (error.filename, error.filename2))] or [request.folder]
         where = max((os.fsdecode(it).partition(f"/{STAGING}")[0] for it in paths), key=len)

@@ -103,9 +103,7 @@ class Mirror:
             "announce": lambda said: self.announce(msgspec.convert(said, Announce)),
             "note_demand": self.note_demand,
         }
-        self._workers = Workers(
-            self._guarded, dispatcher, methods, self._front.access_log, self._tasks
-        )
+        self._workers = Workers(self._guarded, dispatcher, methods, self._front, self._tasks)
         self._gaps = GapRecorder(config, catalog_writer.now)
         self._marker, self._told_feeder = BeatMarker(config), ""
         self._earlier_index = noted.beat.says.index if (noted := self._marker.read()) else 0
@@ -166,6 +164,7 @@ class Mirror:
                 await self._catch_up()
                 beat = await self._catalog_writer.beat_at()
                 self._front.access_log.gaps = await asyncio.to_thread(self._gaps.start, beat)
+                await self._front.installs.prepare()
                 self._marker.write(self._catalog_writer.beat or beat, self._catalog_writer.bound)
                 self._front.serving = True
                 self._tell_workers()
@@ -177,13 +176,14 @@ class Mirror:
                     partial(self._hints.watch_load, self._pass_on_news),
                     self._guarded.enforce,
                     self._checkpoints,
+                    self._front.installs.tend,
                     self._prefetch,
                     partial(self._guarded.scrub, self._refetch),
                     partial(repair, self._guarded, self._caller, self._ranks),
                 ):
                     group.create_task(outlast_exhaustion(later))
         finally:
-            if await self._front.access_log.flush():
+            if await self._front.flush():
                 self._gaps.checkpoint(stopped=True)
             await self._tasks.close()
             await self._stamps.close()

@@ -18,7 +18,6 @@ import uvloop
 
 from keelmirror.blobs.store import BlobStore
 from keelmirror.config import NodeConfig
-from keelmirror.mirror.access.log import AccessLog
 from keelmirror.mirror.fill.dispatch import Dispatcher
 from keelmirror.mirror.fill.distances import measure_distances
 from keelmirror.mirror.fill.misses import Misses
@@ -66,11 +65,11 @@ class Workers:
         guarded: GuardedBlobStore,
         dispatcher: Dispatcher,
         methods: Methods,
-        access_log: AccessLog,
+        front: Front,
         tasks: Tasks,
     ) -> None:
         self._guarded, self._dispatcher, self._methods = guarded, dispatcher, methods
-        self._access_log, self._tasks = access_log, tasks
+        self._front, self._tasks = front, tasks
         config = self._config = guarded.signed_catalog.config
         self.count = (config.workers or len(os.sched_getaffinity(0))) - 1
         self._links: set[WorkerLink] = set()
@@ -131,7 +130,8 @@ class Workers:
                     process.kill()
                 code = await process.wait()
                 self._guarded.erase_again(0)  # it may have had no time to ask for that
-                self._access_log.lose(metrics.UNWRITTEN.take(row))
+                self._front.installs.lose_those_of(row)
+                self._front.access_log.lose(metrics.UNWRITTEN.take(row))
                 metrics.UNWRITTEN_SINCE.take(row)
         return code
 
@@ -204,7 +204,7 @@ async def _work() -> None:
         serving.cancel()
         with suppress(TimeoutError):
             async with asyncio.timeout(LAST_WRITE_SECONDS):
-                await front.access_log.flush()
+                await front.flush()
         os._exit(0)  # the port must be free for the next start
 
 

@@ -89,6 +89,8 @@ SHED = Metric("keel_requests_shed", "Downloads turned away with Retry-After")
 UNRECORDED = Metric("keel_requests_unrecorded", "Downloads that `keel who` will not know of")
 UNWRITTEN = Metric("keel_requests_unwritten", "Downloads not in the access log yet", gauge=True)
 UNWRITTEN_SINCE = Metric("", "", gauge=True)  # when the oldest of those was noted (monotonic ns)
+REPORTS_DROPPED = Metric("keel_reports_dropped", "Messages with install reports that were not kept")
+REPORTS_UNWRITTEN_SINCE = Metric("", "", gauge=True)  # as UNWRITTEN_SINCE
 ACCEPTED = Metric("keel_connections_accepted", "Callers let in: with TLS, handshakes")
 DISPLACED = Metric("keel_connections_displaced", "Idle or slow connections closed to make room")
 CONNECTIONS = Metric("keel_connections", "Open connections", gauge=True)

@@ -1,8 +1,10 @@
 """A short memory of what the agent kept from installers, which themselves only say "not found"."""
 
 import re
+import time
 from collections import OrderedDict, deque
 from collections.abc import Iterable, Sequence
+from itertools import takewhile
 
 from keelmirror.agent.base.callers import CALLER
 from keelmirror.client.lost import refusal_of_lost
@@ -30,6 +32,7 @@ class Withheld:
         self._required = deque[tuple[Pids, bytes]](maxlen=REMEMBERED)
         self._unread = deque[tuple[Pids, Blob]](maxlen=REMEMBERED)
         self._sent: dict[tuple[str, str, str], Pids] = {}  # each release's latest caller
+        self._files = deque[tuple[float, Pids, Entry]](maxlen=_MOST_SENT)  # and when, in order
 
     def refused(self, refusal: Refusal, pids: Pids = frozenset()) -> None:
         self._note((refusal.package, refusal.cause), refusal, pids)
@@ -68,6 +71,11 @@ class Withheld:
         if len(self._sent) > _MOST_SENT:
             self._sent.clear()
         self._sent[_flat(Target.of(entry))] = caller.pids
+        self._files.append((time.monotonic(), caller.pids, entry))
+
+    def sent_since(self, moment: float, pid: int) -> list[Entry]:
+        recent = takewhile(lambda it: it[0] >= moment, reversed(self._files))
+        return [entry for _, pids, entry in recent if pid in pids]
 
     def was_sent(self, release: Target, pid: int) -> bool:
         return pid in self._sent.get(_flat(release), ())

@@ -11,6 +11,7 @@ from keelmirror.agent.gate.answers import Asker, Message, first_stop, told_stop
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.downloads import taker_of
+from keelmirror.agent.gate.noting import note_met
 from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.errors import Refusal, Refused, error_lines
@@ -50,6 +51,7 @@ class FolderJudge:
 
         folders = await asyncio.to_thread(read)
         packages = [it for each in folders for it in each if isinstance(it, Unpacked)]
+        note_met((it.holding.path, it.holding.pins) for it in packages if it.installed)
         pins = [pin for it in packages for pin in it.holding.pins]
         new = [it for it in packages if it.installed and str(it.holding.path) in laid]
         failure = None

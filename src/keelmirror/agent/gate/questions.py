@@ -22,6 +22,7 @@ from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.ends import EndJudge
 from keelmirror.agent.gate.folders import FolderJudge
 from keelmirror.agent.gate.mount_views import sees_as
+from keelmirror.agent.gate.noting import NotedVerdicts, noted
 from keelmirror.agent.gate.outputs import judge_written, note_built
 from keelmirror.agent.gate.own_copies import note_unpacked
 from keelmirror.agent.gate.starts import Start, is_installing
@@ -124,7 +125,7 @@ class GateServer:
         try:
             with service.in_use():
                 (judge,) = (it for key, it in self._judges_of(service).items() if key in question)
-                answer = await judge(question)
+                answer = await noted(self._commands, question, judge(question))
         except Exception as error:
             logging.exception("judging a file failed")
             return {"error": f"the agent could not judge it: {error!r}"}
@@ -136,7 +137,7 @@ class GateServer:
     def _judges_of(self, service: Source) -> _Judges:
         self._judges = {key: it for key, it in self._judges.items() if not key.is_closed}
         if service not in self._judges:
-            vetting = DownloadVetting(verdicts := Verdicts(service))
+            vetting = DownloadVetting(verdicts := NotedVerdicts(service))
             folders = FolderJudge(verdicts, vetting, self._asker)
             trees = TreeJudge(verdicts, self._asker)
             self._judges[service] = {

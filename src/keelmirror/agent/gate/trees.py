@@ -17,6 +17,7 @@ from typing import TypedDict
 
 from keelmirror.agent.gate.answers import Asker, Message
 from keelmirror.agent.gate.downloads import taker_of
+from keelmirror.agent.gate.noting import note_met
 from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.client.freshness import installs
 from keelmirror.ecosystems.pins import Pin
@@ -116,6 +117,7 @@ class TreeJudge:
         return reading
 
     async def _clear(self, readings: list[_Reading], since: int) -> Cleared | None:
+        note_met(each for it in readings for each in it.pins.items())
         pins = [pin for it in readings for each in it.pins.values() for pin in each]
         try:
             stopped = await self._verdicts.on(pins, None, since)

@@ -10,12 +10,14 @@ from typing import Any
 from keelmirror.agent.indexes.moves import move_names_of
 from keelmirror.agent.launch.spare_making import spares_in
 from keelmirror.agent.state.service import Service
+from keelmirror.client.reports import PROMPT_SECONDS, Outbox
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.errors import KeelError, Refused, UsageError
 from keelmirror.install import messages, pipeline
 from keelmirror.install.locks import TreeLocks
 from keelmirror.install.planning import request_of
 from keelmirror.install.relay import Relay
+from keelmirror.install.reporting import reports_on
 from keelmirror.install.store.package import StoreChanged
 from keelmirror.install.threads import in_thread
 from keelmirror.install.trees.layout import InstallRequest
@@ -57,12 +59,14 @@ async def serve_install(
         if not (report["commands"] or report["leftovers"]):
             locks.release()
         say(report | {"locks": locks.roots})
+        service.in_background(_report(service, wanted, options, installed))
         await heard  # by when the command has the locks too
         locks.release()
         await asyncio.to_thread(messages.leave_uses, installed, service.home)
     except Refused as error:
         refusals = [tuple(it._replace(cause=int(it.cause))) for it in error.refusals]  # type: ignore[arg-type]
         say({"refusals": refusals, "version": error.version})
+        service.in_background(_report(service, wanted, options, error))
     except KeelError as error:
         say({"error": str(error), "usage": isinstance(error, UsageError)})
     finally:
@@ -70,6 +74,16 @@ async def serve_install(
         heard.cancel()
         beating.cancel()
         await service.client.save()
+
+
+async def _report(
+    service: Service,
+    request: InstallRequest,
+    options: Message,
+    outcome: pipeline.Installed | Refused,
+) -> None:
+    reports = reports_on(service.client, request, options, outcome)
+    await Outbox(service.client.link).send(reports, PROMPT_SECONDS, lingers=True)
 
 
 async def _keep_beating(say: Callable[[Message], None]) -> None:

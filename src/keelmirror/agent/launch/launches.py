@@ -24,6 +24,7 @@ from keelmirror.agent.gate.verdicts import OFFLINE
 from keelmirror.agent.indexes.indexes import MAYBE_ELSEWHERE
 from keelmirror.agent.launch.missed import read_sent_wheels, was_missed
 from keelmirror.agent.launch.preparing import Preparer
+from keelmirror.agent.launch.reporting import RunReporter
 from keelmirror.agent.state.commands import Command
 from keelmirror.agent.state.service import Service
 from keelmirror.agent.state.services import OtherCluster, Services
@@ -124,6 +125,8 @@ class LaunchServer:
             service = await self._service_for(request.env, request.cwd, request.how, command)
             holding.enter_context(service.in_use())
             command.service, mark = service, service.withheld.mark
+            above_it = self._guard.commands.above(command.process)
+            holding.callback(RunReporter(service, command, above_it, request.cwd).end)
             if request.resumed:
                 say({"resumed": True})
             answer = await self._answer(request, service, command)
@@ -139,16 +142,20 @@ class LaunchServer:
                     # A signal, or the cause that ended it, says more. Both are failures too.
                     if ending["code"] == 0 or (ending["code"] > 0 and not command.failure):
                         raise
+                command.report.code = ending["code"]
                 if ending["code"] > 0:
                     await read_sent_wheels(service, mark, command)
                 say(_closing_words(request, service, command, mark, ending["code"]))
                 for above in self._guard.commands.above(command.process) if command.told else ():
                     above.told |= command.told
                 if denied := (await _message(reader)).get("denied"):
+                    command.report.note_denied(denied)
                     say({"lines": _ways_out(command, denied)})
         except OtherCluster:
             say({} if fields["how"] == "install" else {"elsewhere": True})
         except KeelError as error:
+            if command:
+                command.report.note_error(error)
             say({"exit": error.exit_code, "lines": [*notes, *error_lines(error)]})
         except ConnectionError:
             pass
@@ -185,6 +192,7 @@ class LaunchServer:
             holdings := await asyncio.to_thread(left_anywhere, service, command)
         ):
             await require_clear(service, holdings, command)
+            command.report.judged += (it.pins for it in holdings)
 
     def _needs_its_own_agent(self, request: Request, process: Process) -> bool:
         """Another installation's shims would break as soon as that one is moved or deleted.

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from keelmirror.agent.base.callers import CALLER, Process
+from keelmirror.agent.state.run_reports import RunReport
 from keelmirror.client.freshness import installs
 from keelmirror.errors import KeelError, error_lines
 from keelmirror.gate.below import GATE_NAME, name_of
@@ -45,6 +46,7 @@ class Command:
     failure: KeelError | None = None  # why it, or something below it, was ended
     told: set[str] = field(default_factory=set)  # the packages that a launcher below has refused
     below: deque["Command"] = field(default_factory=lambda: deque(maxlen=100))  # past their shims
+    report: RunReport = field(default_factory=RunReport)
 
     @property
     def installs(self) -> bool:

@@ -17,6 +17,7 @@ from keelmirror.agent.state.guard import CacheWatcher
 from keelmirror.agent.state.service import Service
 from keelmirror.client.client import Client
 from keelmirror.client.freshness import installs
+from keelmirror.client.reports import Outbox
 from keelmirror.client.selection.endpoints import machine_name, named_machine
 from keelmirror.config import ClientConfig
 from keelmirror.errors import KeelError
@@ -121,6 +122,7 @@ class Services:
             chores = (
                 partial(keep_watching, client),
                 client.follow_mirrors,
+                Outbox(client.link).keep_sending,
                 partial(keep_pruning, service.caches, service.idle, home, config.cache_bytes),
                 partial(keep_erasing, client, home, config.max_age),
                 partial(keep_forgetting_ended_holds, client, home, config.max_age),

@@ -4,6 +4,7 @@ import { watch } from "./api.js";
 import { make } from "./dom.js";
 import { count, iso, number, readable, size } from "./format.js";
 import { holdButtons, holdForm } from "./holds.js";
+import { installedCard } from "./installed.js";
 import { allClear, button, byWhom, card, exportButton, filtered, isInForce, loaded, notes, paged, pill, reason, remark, table, targetLink } from "./parts.js";
 import { fullReach } from "./reach.js";
 import { address, href, narrow, state } from "./state.js";
@@ -30,6 +31,7 @@ export function packageView(target) {
       card("reach", "Has it reached everywhere?", null, reach(history, history.stamp === stamp, found)),
     ),
     whoCard(found),
+    installedCard(found),
     filesCard(found),
   );
 }

@@ -70,7 +70,7 @@ function view(report, files) {
   const bundlers = Object.values(report.bundled_in).flat();
   return [
     make("p.headline", headline),
-    remark(`${answered} of ${count(report.mirrors.length, "mirror")} answered at ${utc(iso(report.now))}. Installs from a machine's cache leave no record.`),
+    remark(`${answered} of ${count(report.mirrors.length, "mirror")} answered at ${utc(iso(report.now))}. An install from a machine's cache is no fetch.`),
     !report.complete && make("div.gaps", make("b", "This answer is incomplete."), paged("gaps", gaps, 5, (shown) => make("ul", shown.map((gap) => make("li", gap))))),
     bundlers.length > 0 && paged("bundlers", bundlers, 10, (shown) => make("p.bundlers", "It is bundled in ", shown.map((it, at) => [at > 0 && ", ", targetLink(it)]))),
     box,

@@ -70,10 +70,13 @@ class CensusTaker:
                 parts.append(decode(unseal(FORMAT, path.read_bytes(), path), Census))
         return self._kind.join(parts)
 
-    async def serve(self, request: web.Request) -> web.Response:
+    async def count(self) -> Census:
         own = self._kind.join([self._census])
         await self._save()  # so that no other worker gives a lower count after this one
-        whole = await asyncio.to_thread(self._read, own)
+        return await asyncio.to_thread(self._read, own)
+
+    async def serve(self, request: web.Request) -> web.Response:
+        whole = await self.count()
         if (name := request.query.get("name")) is not None:
             whole = Census({name: whole.samples.get(name, {})})
         return reply(whole)

@@ -19,7 +19,7 @@ from keelmirror.config import NodeConfig
 from keelmirror.mirror.access import segments
 from keelmirror.mirror.access.gaps import Gap
 from keelmirror.mirror.access.segments import AccessRecord, RecordBatch
-from keelmirror.node.metrics import UNRECORDED, UNWRITTEN, UNWRITTEN_SINCE
+from keelmirror.node.metrics import UNRECORDED, UNWRITTEN, UNWRITTEN_SINCE, Metric
 from keelmirror.node.server import GRANT
 from keelmirror.trust.tokens import Grant
 from keelmirror.wire.incidents import MACHINE_HEADER
@@ -34,10 +34,10 @@ REMEMBERED_LISTS = 50_000
 Noted = tuple[float, str, str, str, bytes]  # when, machine, address, token, digests
 
 
-async def all_written(seconds: float) -> bool:
+async def all_written(seconds: float, oldest: Metric = UNWRITTEN_SINCE) -> bool:
     """Wait until every process has written, or counted as lost, the downloads noted so far."""
     now = time.monotonic_ns()
-    while any(0 < since <= now for since in UNWRITTEN_SINCE.by_process()):
+    while any(0 < since <= now for since in oldest.by_process()):
         if time.monotonic_ns() - now > seconds * 1e9:
             return False
         await asyncio.sleep(FLUSH_SECONDS / 5)

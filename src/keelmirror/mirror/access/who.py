@@ -6,6 +6,7 @@ import sys
 import time
 from asyncio.subprocess import PIPE
 from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from aiohttp import web
@@ -31,7 +32,7 @@ _JOINED_LEFT = re.compile(r"mirror (\S+) (?:left|gone)")
 _MIRRORS_LISTED = re.compile(r"\d+ mirrors: ")
 
 
-class _Arrival(NamedTuple):
+class Arrival(NamedTuple):
     """No mirror can have sent some files before this."""
 
     version: int
@@ -82,7 +83,7 @@ class WhoHandler:
         leaves = view.entries_of(target.digest) if target.digest else view.leaves(target.prefix)
         return [leaf for _, leaf in leaves if type(leaf) is Entry and target.names(leaf)]
 
-    async def _arrival(self, ask: Who, names: dict[bytes, str]) -> _Arrival | None:
+    async def _arrival(self, ask: Who, names: dict[bytes, str]) -> Arrival | None:
         """By the audit log if one page covers it, and else by the files' own dates."""
         files: dict[str, int] = {}  # under every name that the bytes have
         revoked = set[str]()  # which may never have been admitted
@@ -99,16 +100,16 @@ class WhoHandler:
         page = await read_log(self._signed_catalog.view(), question)
         logged = {name for event in page.events for name in event.subjects}
         if page.rest or files.keys() - logged - revoked:
-            return _Arrival(0, max(ask.since, min(files.values())))
+            return Arrival(0, max(ask.since, min(files.values())))
         if not page.events:
             return None
-        return _Arrival(page.events[-1].version, max(ask.since, page.events[-1].time))
+        return Arrival(page.events[-1].version, max(ask.since, page.events[-1].time))
 
-    def _relevant(self, gaps: list[Gap], oldest: int, arrival: _Arrival) -> list[str]:
+    def _relevant(self, gaps: list[Gap], oldest: int, arrival: Arrival) -> list[str]:
         if segments.is_trimmed(self._access_log.folder):
             gaps = [Gap(0, oldest, sys.maxsize, "older records are deleted"), *gaps]
         return [
-            f"no record {_period(gap)}: {gap.why}"
+            f"no record {period(gap)}: {gap.why}"
             for gap in reversed(gaps)
             if gap.version >= arrival.version and gap.end >= arrival.time
         ]
@@ -143,20 +144,27 @@ class WhoHandler:
         }
 
     async def _search(self, digests: list[bytes], since: int) -> Fetchers:
-        command = sys.executable, "-P", "-m", "keelmirror.mirror.access.search"
-        process = await asyncio.create_subprocess_exec(
-            *command, self._access_log.folder, stdin=PIPE, stdout=PIPE
+        module, question = "keelmirror.mirror.access.search", (digests, since, UNRECORDED.total())
+        failure = "its access log cannot be read"
+        return decode(
+            await run_search(module, self._access_log.folder, question, failure), Fetchers
         )
-        try:
-            found, _ = await process.communicate(encode((digests, since, UNRECORDED.total())))
-        finally:
-            with suppress(ProcessLookupError):
-                process.kill()
-        if process.returncode:
-            raise web.HTTPInternalServerError(text="its access log cannot be read")
-        return decode(found, Fetchers)
 
 
-def _period(gap: Gap) -> str:
+async def run_search(module: str, path: Path, question: object, failure: str) -> bytes:
+    """In a process of its own, which ends with the request."""
+    command = sys.executable, "-P", "-m", module, path
+    process = await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE)
+    try:
+        found, _ = await process.communicate(encode(question))
+    finally:
+        with suppress(ProcessLookupError):
+            process.kill()
+    if process.returncode:
+        raise web.HTTPInternalServerError(text=failure)
+    return found
+
+
+def period(gap: Gap) -> str:
     start, end = (time.strftime("%FT%TZ", time.gmtime(each)) for each in (gap.start, gap.end))
     return f"from {start} to {end}" if gap.start else f"before {end}"

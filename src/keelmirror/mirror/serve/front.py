@@ -21,6 +21,8 @@ from keelmirror.mirror.access.machine_names import MachineNamer
 from keelmirror.mirror.access.who import WhoHandler
 from keelmirror.mirror.fill.repair import serve_holdings
 from keelmirror.mirror.fill.supply import FillRequests, MirrorSupply
+from keelmirror.mirror.installs.query import InstallQueryHandler
+from keelmirror.mirror.installs.recorder import InstallRecorder
 from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.serve.admission import Admission
 from keelmirror.mirror.serve.announcing import serve_announce
@@ -141,6 +143,12 @@ class Front:
         server.route("POST", MACHINE_NAMES, "audit", namer.serve, always=True)
         add_gateway_routes(server, access_log, freshness.require_version)
         add_tuf_routes(server)
+        self.installs = InstallRecorder(server, caller, self.has_queue)
+        InstallQueryHandler(server, access_log, census, self.installs.database.path)
+
+    async def flush(self) -> bool:
+        """Returns whether all downloads and reports so far are written, or counted as lost."""
+        return all([await self.access_log.flush(), await self.installs.flush()])
 
     def announce(self, beat: Beat) -> None:
         """Pass on a beat, once nothing that it stops is still on its way out."""
@@ -159,6 +167,7 @@ class Front:
                 self._tend_cache,
                 collect_garbage,
                 self.access_log.run,
+                self.installs.run,
                 self._census.run,
                 self._tokens.run,
             ):

@@ -2,14 +2,15 @@
 
 import csv
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, ParamSpec
 
-from keelmirror.ecosystems import BY_OTHERS_NAME, WITH_INSTALLERS, Ecosystem, ecosystem
+from keelmirror.ecosystems import BY_OTHERS_NAME, ECOSYSTEMS, WITH_INSTALLERS, Ecosystem, ecosystem
 from keelmirror.ecosystems.oci.package_urls import read_standard_url
 from keelmirror.ecosystems.pins import Unreadable, read_text
+from keelmirror.ecosystems.ranges import read_range
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, UsageError
 
@@ -23,8 +24,16 @@ _BULLET = re.compile(r"^([-*+]\s|\d+[.)]\s|[•◦])\s*")
 _EXTRAS = re.compile(r"^([\w.-]+)\s*\[[\w.,\s-]*\](?=\s*==)")  # which choose no other files
 _PIN = re.compile(r"(@?[^@=,;\s]+)\s*(==|@|[,;\s])(.*)", re.DOTALL)
 _COORDINATES = re.compile(r"([\w.-]+:[\w.-]+)(:)(.*)", re.DOTALL)
+_BOUNDED = re.compile(r"(@?[\w./-]+)()((?:[<>]|~=).*)", re.DOTALL)
 _PURL_WITH_SEVERAL = re.compile(
-    r"(?=[^,|=]*+.)(pkg:[^@?]+@?[^@?]+)@([^@?]*[,|=][^@?]*)", re.IGNORECASE
+    r"(?=[^,|=<>]*+.)(pkg:[^@?]+@?[^@?]+)@([^@?]*[,|=<>][^@?]*)", re.IGNORECASE
+)
+_ANY_PURL = re.compile(r"pkg:/*([a-z][\w.+-]*)/([^\s,;]+)$", re.IGNORECASE)
+# Other words for what keel serves. To pass over such a row would leave its package unstopped.
+_OURS_TOO = re.compile(
+    r".*\b(docker|container|image|pip|python|node|nodejs|javascript|js|yarn|pnpm|rust|crates?"
+    rf"|java|gradle|jar|{'|'.join(map(re.escape, (*ECOSYSTEMS, *BY_OTHERS_NAME)))})\b.*",
+    re.IGNORECASE | re.DOTALL,
 )
 _BETWEEN_VERSIONS = re.compile(r"""\|\||[,;\s\[\]"']""")
 _COLUMNS = {
@@ -44,8 +53,21 @@ class _Line(NamedTuple):
     result: _Result
 
 
-def read_targets(path: Path | str, given: str | None = None) -> list[Target]:
-    """`given` is the ecosystem of lines that name none. Raises UsageError for all bad lines."""
+class VersionRange(Target, frozen=True):
+    """Some versions of a project. Its `version` is the range as it was written."""
+
+
+class OtherEcosystem(Target, frozen=True):
+    """A package of an ecosystem that keel does not serve."""
+
+
+def read_targets(
+    path: Path | str, given: str | None = None, allowed: Collection[type[Target]] = ()
+) -> list[Target]:
+    """`given` is the ecosystem of lines that name none. Raises UsageError for all bad lines.
+
+    Those of the two classes above are bad, unless they are `allowed`.
+    """
     try:
         # Names and versions are ASCII, so the code page of a spreadsheet's notes does not matter.
         lines = read_text(Path(path), errors="replace").split("\n")
@@ -61,11 +83,28 @@ def read_targets(path: Path | str, given: str | None = None) -> list[Target]:
         listed.append(_Line(at, result))
     else:
         _doubt_hidden_header(lines, listed)
+    listed = [
+        _Line(at, it if isinstance(it, str) else _attempt(_only, allowed, it)) for at, it in listed
+    ]
     problems = [f"{path}, line {at + 1}: {it}" for at, it in listed if isinstance(it, str)]
     if problems:
         more = [f"and {len(problems) - SHOWN:,} more lines"] * (len(problems) > SHOWN)
         raise UsageError("\n".join(problems[:SHOWN] + more))
     return [target for _, result in listed if isinstance(result, list) for target in result]
+
+
+def _only(allowed: Collection[type[Target]], targets: list[Target]) -> list[Target]:
+    for it in (it for it in targets if type(it) not in (Target, *allowed)):
+        if type(it) is VersionRange:
+            raise _inexact(it.whole, it.version or "")
+        known = " or ".join(ECOSYSTEMS)
+        step = "; --skip-other-ecosystems passes over such lines" * bool(allowed)
+        raise KeelError(f"unknown ecosystem {it.ecosystem[:80]!r}: expected {known}{step}")
+    return targets
+
+
+def _inexact(whole: Target, text: str) -> KeelError:
+    return KeelError(f"{text.strip()[:300]!r} is no list of exact versions; {whole} means all")
 
 
 def _attempt(read: Callable[P, list[Target]], *args: P.args, **options: P.kwargs) -> _Result:
@@ -80,7 +119,7 @@ def _attempt(read: Callable[P, list[Target]], *args: P.args, **options: P.kwargs
 
 def _listed(line: str, given: str | None) -> list[Target]:
     text = _uncommented(line)
-    return read_line(_BULLET.sub("", text), given) if text else []
+    return _read_line(_BULLET.sub("", text), given) if text else []
 
 
 def _uncommented(text: str) -> str:
@@ -100,15 +139,26 @@ def _doubt_hidden_header(lines: list[str], listed: list[_Line]) -> None:
 
 def read_line(text: str, given: str | None = None) -> list[Target]:
     """A target, or a name with one version or several. Raises UsageError."""
+    targets = _read_line(text, given)
+    try:
+        return _only((), targets)
+    except KeelError as error:
+        raise UsageError(f"cannot read the target {text[:300]!r}: {error}") from None
+
+
+def _read_line(text: str, given: str | None) -> list[Target]:
     spelled_out = text[:7].lower().startswith(("pkg:", "sha256:"))
     try:
         if "?" in text and (image := read_standard_url(text)):
             return [image]
+        if (purl := _ANY_PURL.match(text)) and not _OURS_TOO.match(purl[1]):
+            return [OtherEcosystem(purl[1], purl[2])]
         if several := _PURL_WITH_SEVERAL.fullmatch(text):
             project = parse_target(several[1])
             return _releases(ecosystem(project.ecosystem), project.project, several[2])
         plain = _EXTRAS.sub(r"\1", text.replace('"', ""))
-        if not spelled_out and (pin := _COORDINATES.fullmatch(plain) or _PIN.fullmatch(plain)):
+        pin = _COORDINATES.fullmatch(plain) or _BOUNDED.fullmatch(plain) or _PIN.fullmatch(plain)
+        if pin and not spelled_out:
             return _releases(_ecosystem_of(pin[1], pin[2], given), pin[1], pin[3])
     except KeelError as error:
         raise UsageError(f"cannot read the target {text[:300]!r}: {error}") from None
@@ -196,14 +246,17 @@ class _Table:
         if re.fullmatch(r"\d+,\d+", row["versions"]):
             raise KeelError(f"{row['versions'][:300]} may be two versions, or a decimal number")
         if row["target"]:
-            return self._with_versions(read_line(row["target"], self._given), row["versions"])
+            return self._with_versions(_read_line(row["target"], self._given), row["versions"])
         name = "/".join(filter(None, (row["scope"], row["name"])))
+        if row["ecosystem"] and not _OURS_TOO.match(row["ecosystem"]):
+            return [OtherEcosystem(row["ecosystem"], f"{name} {row['versions']}".strip())]
         kind = _ecosystem_of(name, "", row["ecosystem"].lower() or self._given)
         return _releases(kind, name, row["versions"])
 
     def _with_versions(self, named: list[Target], versions: str) -> list[Target]:
         """What a row means that has a package URL, and perhaps a cell of versions."""
-        first = named[0]
+        if type(first := named[0]) is OtherEcosystem:
+            return named
         is_whole = bool(first.project and not first.version and not first.digest)
         if not (versions or (is_whole and any("version" in it for it in self._titles))):
             return named
@@ -262,8 +315,9 @@ def _releases(kind: Ecosystem, name: str, text: str) -> list[Target]:
     project = kind.normalize(name)
     versions = list(filter(None, (it.lstrip("=") for it in _BETWEEN_VERSIONS.split(text))))
     if not versions or not all(map(kind.is_exact, versions)) or kind.may_be_range(text):
-        whole = Target(kind.name, project)
-        raise KeelError(f"{text.strip()[:300]!r} is no list of exact versions; {whole} means all")
+        if read_range(kind, text):
+            return [VersionRange(kind.name, project, text.strip())]
+        raise _inexact(Target(kind.name, project), text)
     for version in versions:
         kind.check_version(version)
     return [Target(kind.name, project, version) for version in versions]

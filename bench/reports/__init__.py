@@ -1,0 +1,1 @@
+"""Install reports: what they cost, and how long `keel who --installed` takes."""

@@ -1,0 +1,1 @@
+"""What machines report to have installed: recording it, and `keel who --installed`."""

@@ -1,0 +1,18 @@
+"""What an installed tree says of its packages: their licences, and which needs which."""
+
+from dataclasses import dataclass, field
+
+from keelmirror.ecosystems.targets import Target
+
+
+@dataclass
+class Described:
+    licenses: list[str] = field(default_factory=list)  # in its own words
+    needs: set[Target] = field(default_factory=set)
+    is_from_registry: bool = False  # some copy is neither bundled, nor from git, a folder or a URL
+
+
+@dataclass
+class DependencyGraph:
+    direct: set[Target] = field(default_factory=set)  # what the project itself needs
+    packages: dict[Target, Described] = field(default_factory=dict)

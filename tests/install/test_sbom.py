@@ -1,0 +1,105 @@
+"""`keel install --sbom`, judged by CycloneDX's own schema."""
+
+import json
+from hashlib import sha256
+
+import pytest
+from cyclonedx.schema import SchemaVersion
+from cyclonedx.validation.json import JsonStrictValidator
+
+from tests.installers.conftest import trial
+from tests.support.installing import is_untouched, keel_install, lock
+from tests.support.nodes import Js
+from tests.support.packages import npm_tarball, sdist, wheel
+
+__all__ = ["trial"]
+
+
+def read(path):
+    """The components and their dependencies, by name and version."""
+    assert JsonStrictValidator(SchemaVersion.V1_6).validate_str(path.read_text()) is None
+    document = json.loads(path.read_text())
+    components = {it["bom-ref"]: it for it in document["components"]}
+    names = {ref: f"{it['name']}@{it['version']}" for ref, it in components.items()}
+    needs = {
+        names.get(it["ref"], it["ref"]): {names[ref] for ref in it["dependsOn"]}
+        for it in document["dependencies"]
+    }
+    return {names[ref]: it for ref, it in components.items()}, needs
+
+
+def hashes(path):
+    return [{"alg": "SHA-256", "content": sha256(path.read_bytes()).hexdigest()}]
+
+
+@pytest.mark.option("install --sbom")
+def test_it_has_what_is_installed_and_bundled_and_keel_check_reads_it(shared_cluster, tmp_path):
+    outer = npm_tarball(tmp_path / "out", "@acme/outer", bundled={"inner": "2.0.0"})
+    tool = npm_tarball(tmp_path / "out", "tool")
+    shared_cluster.publish(outer, tool, npm_tarball(tmp_path / "out", "inner", "2.0.0"))
+    project = lock(tmp_path / "app", outer, tool, dev=["tool"])
+    for bad in ("no/bom", ".", ""):
+        assert "--sbom" in keel_install(shared_cluster, project, "--sbom", bad, code=2).stderr
+    assert is_untouched(project)
+    for name, words in {"laid.json": ["--no-agent"], "in place.json": [], "agent.json": []}.items():
+        keel_install(shared_cluster, project, "--no-dev", "--sbom", name, *words)
+        components, needs = read(project / name)
+        found = {name: it.get("hashes") for name, it in components.items()}
+        assert found == {"@acme/outer@1.0.0": hashes(outer), "inner@2.0.0": None}
+        assert needs == {
+            "project": {"@acme/outer@1.0.0"},
+            "@acme/outer@1.0.0": {"inner@2.0.0"},
+            "inner@2.0.0": set(),
+        }
+    shared_cluster.revoke("pkg:npm/inner@2.0.0")
+    assert "inner@2.0.0" in shared_cluster.keel("check", project / "laid.json", code=3).output
+    keel_install(shared_cluster, project, "--sbom", "refused.json", code=3)
+    assert not (project / "refused.json").exists()
+
+
+@pytest.mark.parametrize("installer", ["npm", "pnpm", "yarn1"])
+def test_each_package_depends_on_the_version_that_node_would_load(trial, installer):
+    top, lib, dist = trial.name, f"{trial.name}-lib", trial.dist
+    old = [{"type": "mit"}, {"type": "see COPYING"}]
+    files = {
+        f"{top}@1.0.0": npm_tarball(dist, top, dependencies={lib: "^1"}, fields={"license": "ISC"}),
+        f"{lib}@1.0.0": npm_tarball(dist, lib, fields={"license": "(MIT OR Apache-2.0)"}),
+        f"{lib}@2.0.0": npm_tarball(dist, lib, "2.0.0", fields={"licenses": old}),
+    }
+    trial.publish(dist)
+    trial.victim = f"pkg:npm/{top}@1.0.0"
+    (js := Js(trial, installer)).manifest({top: "1.0.0", lib: "2.0.0"})
+    trial.run(*js.install)
+    js.delete("node_modules")
+    trial.keel("install", "--sbom", "bom.json")
+    components, needs = read(trial.project / "bom.json")
+    assert {at: it["hashes"] for at, it in components.items()} == {
+        at: hashes(it) for at, it in files.items()
+    }
+    assert [components[it]["licenses"] for it in files] == [
+        [{"license": {"id": "ISC"}}],
+        [{"expression": "(MIT OR Apache-2.0)"}],
+        [{"license": {"id": "MIT"}}, {"license": {"name": "see COPYING"}}],
+    ]
+    assert needs["project"] == {f"{top}@1.0.0", f"{lib}@2.0.0"}
+    assert needs[f"{top}@1.0.0"] == {f"{lib}@1.0.0"}
+
+
+def test_it_has_wheels_and_what_was_built(trial):
+    wanted = ["built", "old; python_version < '3'", "other; extra == 'more'"]
+    files = {
+        "laid@1.0": wheel(trial.dist, "laid", "1.0", dependencies=wanted),
+        "built@1.0": sdist(trial.dist, "built", "1.0"),
+        "old@1.0": wheel(trial.dist, "old", "1.0"),
+        "other@1.0": wheel(trial.dist, "other", "1.0"),
+    }
+    trial.publish(trial.dist)
+    (trial.project / "requirements.txt").write_text("\n".join(files).replace("@", "=="))
+    trial.plain("uv", "venv", "--offline")
+    trial.keel("install", "-r", "requirements.txt", "--sbom", "bom.json")
+    components, needs = read(trial.project / "bom.json")
+    assert {at: it["hashes"] for at, it in components.items()} == {
+        at: hashes(it) for at, it in files.items()
+    }
+    assert needs["laid@1.0"] == {"built@1.0"}
+    assert needs["project"] == {"laid@1.0", "old@1.0", "other@1.0"}
