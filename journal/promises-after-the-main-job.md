@@ -22,10 +22,10 @@ The plans `stops`, `large`, `stores`, `refill` and `rebuilt` were not run. No pl
 | **A wrong tree.** Under `keel run`, a Bun project's script edited a package's file and kept its date, or changed its mode. The edit was sealed into the linked cache, and another project got it | Absent | Fixed in 058e9281. Seven kinds of edit, by the project's script and by a dependency's, reach no other project |
 | An outage after a script's install had ended took out all its packages, with exit 4 | The same | [Fixed](bugs/run-outage-takes-out-an-ended-install.md) for installers that are started by name, and tried again with npm and uv. A package that is laid during the outage still goes |
 | On Python 3.11.2, as in Debian 12, every sdist went to the installer | | Fixed in eba29f99, and tried again |
-| wget retries stopped bytes from a plain server for over two minutes. After curl the refusal is printed, but the exit code is the script's own | | [Open](open/run-streamed-download-is-not-judged.md) |
-| A program that is reading a package writes a revoked release over its files, and reads them at once. That code ran in 7 runs of 8, and did not after a wait of 0.1 s. The gate trusts a folder for 10 ms | 8 of 8 | [Open](open/run-overwritten-package-is-trusted-briefly.md) |
-| `keel check .` exits 1 for the `.pdm-build` folder that pdm-backend leaves | | Open |
-| Below the gate, nested folders cannot be made beyond a path of some thousand bytes, where 5,400 work without it | | [Open](open/run-very-deep-folder-is-denied.md) |
+| wget retries stopped bytes from a plain server for over two minutes. After curl the refusal is printed, but the exit code is the script's own | | wget's is [fixed](bugs/run-refused-plain-download-is-retried.md) |
+| A program that is reading a package writes a revoked release over its files, and reads them at once. That code ran in 7 runs of 8, and did not after a wait of 0.1 s. The gate trusts a folder for 10 ms | 8 of 8 | [Fixed](bugs/run-overwritten-package-is-trusted-briefly.md) |
+| `keel check .` exits 1 for the `.pdm-build` folder that pdm-backend leaves | | [Fixed](bugs/check-takes-pdm-build-for-a-package.md) |
+| Below the gate, nested folders cannot be made beyond a path of some thousand bytes, where 5,400 work without it | | [Fixed](bugs/run-very-deep-folder-is-denied.md) |
 | curl gets upstream's npm listing with a revoked `latest`. npm gets the right one, and the tarball is refused | The same | Open |
 
 An empty cell means that it was not tried there.

@@ -89,3 +89,12 @@ See [the entry](finishing-an-upgrade.md). The stored data of every release is st
 | The mixed clusters of test_format_4.py | Removed, since 666948e4 no longer runs beside this release. test_finishing.py has the election, for 0.5.0 |
 | The known bug image-look-at-tag-loses-pulled-image | Now in tests/images/test_first_pulls.py, with named platforms, and with the check that no other is fetched |
 | test_epochs.py, the cluster that 0.4.0 has restored | Its nodes are upgraded together, so no new mirror waits for a leader of 0.4.0 |
+
+## Deep folders, and archives at a plain address
+
+Nobody else has checked these yet.
+
+| Test | What has changed |
+|---|---|
+| `test_a_file_whose_path_is_too_long_to_judge_is_refused_with_the_reason` in tests/gate/test_loop.py | It asserted [the bug](bugs/run-very-deep-folder-is-denied.md). It now also makes a `node_modules` there, and expects the same refusal |
+| The two tests of `run-documented-refusals` in tests/known_bugs/test_run.py | Removed. Those in test_valid_work.py have the same two installs |

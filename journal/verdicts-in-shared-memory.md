@@ -108,6 +108,27 @@ Milliseconds of a warm Bun on the busy machine, in one trace each. The first is 
 - A large folder that kept changing was listed again after each exec, which was a third of the gate's time in a Cargo build. It is now trusted for half a second, as it was in Python.
 - I expected the in-process path to serve Bun. Its `openat` is inline, so the library never sees it.
 
+## Writing over a package
+
+A folder's entry is looked at again after 10 ms, since each look costs system calls. A program could [write a stopped release over a package](bugs/run-overwritten-package-is-trusted-briefly.md) within that time. Now:
+
+1. A package's `package.json` is looked at for every open.
+2. A verdict on any other marked folder is also bound to its `PKG-INFO`, `Cargo.toml`, `.cargo-checksum.json` and `modules.txt`. It is looked at again for a file that is younger than the last look. The gate has that date already.
+3. The library counts the creation of a name that marks a folder as a change. The loop, which serves static programs, looks at every folder again for such a young file.
+
+The first two hold whoever writes, and by whatever call. Two orders still get 10 ms: another ecosystem's description is written over well after its code, or a plain folder is marked by a call that the library does not see.
+A plain folder of over 200 names is still listed only twice a second.
+None of that gains anything, since the same bytes could be read while they lay there under no stopped name.
+
+| Option | Outcome |
+|---|---|
+| Count each open for writing, rename and link as a change | Not built. It misses static programs, programs outside the gate, and a write through a descriptor that is already open. It also needs the real path of each file that an installer writes |
+| Look at every folder again for a young file, in the library too | Built first. pnpm reads each file of its store right after writing it, so each read listed a folder. A cold `nest+prefect` took 5.1 and 6.1 s of CPU, against 2.8 in one run before, on a machine with noisy neighbours |
+| Look for the four descriptions before a folder is listed | A write and a read in a store like pnpm's took 71 to 82 µs, against 44 to 63. I first blamed the first rule, and left pnpm's `store/v11` out of it, which gained little. They are now looked for only in a marked folder |
+| **The three rules** | That write and read take 45 to 66 µs, against 52 to 67 before. An open in a package takes 10.9 to 13.5, against 10.0 to 11.4, and one elsewhere 9.4 to 10.9, against 9.9 to 10.9. No more calls are paused |
+
+The microseconds are a Python's CPU time in four alternating runs on the busy machine, of 36,000 or 50,000 calls each. Without a gate they are 13 and 3. Whole installs were not timed with the final form.
+
 ## Considered, and not built
 
 | Option | Why not |

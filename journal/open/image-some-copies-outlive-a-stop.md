@@ -12,3 +12,8 @@ What is left is a layer that the leader does not unpack. Its other compressions 
 
 The last two need each layer's unpacked digest, computed when it enters, in the index of digests. That is a new format of the catalog. It would also let a preview list such images.
 Until then, an image with a stopped layer in another compression can be pushed, and only its pulls are refused. That layer's blob is still served by its own digest.
+
+## A second engineer's check
+
+By reading. The first case stands: only the bytes prove an unpacked digest, and trusting a configuration would let any publisher aim a stop at another's layer.
+**The other two do not.** The cluster has had those bytes, so it could know, as this entry admits. They stay open for want of the new format, and not because nothing can be done.

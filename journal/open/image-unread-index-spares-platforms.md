@@ -18,3 +18,8 @@ It stays open for an index that no upstream repository in use has, such as one o
 It also stays open until the search has reached a repository, which after 150,000 digests takes 80 minutes for each.
 
 `keel hold` of such a digest seeks nothing: it exits 5 and changes nothing. A registry that answers 500 for a digest, as `docker-registry` does for a layer's, is asked again without end, at rests of up to ten minutes.
+
+## A second engineer's check
+
+The argument stands for an index whose bytes keel never gets: a digest cannot be inverted. I looked for ways in which they arrive later. A push of the revoked index is one, and I tried it: the push is refused, and its platform is stopped from then on.
+The 80 minutes are no such remainder. They are the price of 32 requests a second, which the README now says.

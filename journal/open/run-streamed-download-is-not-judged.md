@@ -18,7 +18,11 @@ A second engineer has checked this argument, and could not refute it.
 
 curl and wget get no relay without the gate, as another user, or in a sandbox that hides keel. Nor does the relay see the download alone if an option adds to it or sends it to another pipe. There only the proxy judges it, as far as it can read it.
 
-Plain HTTP has a remainder by choice: code without `#!` that its server calls JSON, HTML, XML or media, or encodes with Brotli or Zstandard, and that a program other than curl and wget runs from memory.
+Plain HTTP has a remainder by choice: code without `#!` that its server calls JSON, HTML, XML or media, or encodes with Brotli, and that a program other than curl and wget runs from memory.
 
-An independent tester found that the refusal of a plain answer can look like a hang. The head has gone out by then, so the proxy resets the connection, and wget tries 20 times, for over two minutes.
-Holding the head back with the body, and answering 403, would end that. It is not built.
+## A third engineer's check
+
+For bytes that stay in memory, the argument stands. It is too wide for an archive that is unpacked to disk and whose bytes the catalog once had: its members' digests could be recorded before the revocation erases it.
+That would also stop each harmless file in it, such as a script that its allowed releases share, so it needs a rule for which members count. It is not built.
+
+The remainder of plain HTTP was missing from the README, and is not beyond control. Zstandard is now decoded. Brotli would need one more library, and judging all data a question to a mirror for each answer.

@@ -15,3 +15,8 @@ An index by those hashes would take about 500 MB for 3.4 million files, by arith
 - A feed's backlog is asked for at four requests a second, for the sake of upstream's terms. Until a project's turn, its hashes are unknown.
 - Hashes other than SHA-256 are matched only with upstreams' files that state the same kind.
 - Tarballs that were imported before 0.4.0 are not read again. Intake's token may change nothing that is published here, and a manifest has the dependencies. So the leader would have to read them itself, or check that a new manifest only names more bundled packages.
+
+## A second engineer's check
+
+By reading. The argument of the two histories stands if the record states no hash. Intake reads none from a record, though OSV lets a database add fields of its own. I found no public record that has one, and did not search the feeds themselves.
+The three cases above are delays and missing work, as their heading says, so the line in the README is wider than what cannot be known.

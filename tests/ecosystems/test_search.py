@@ -96,6 +96,17 @@ def test_a_package_is_found_wherever_it_lies(tmp_path, name, content, release):
     assert (found(survey), survey.unread) == ([release], [])
 
 
+@pytest.mark.parametrize(
+    ("project", "file", "releases"),
+    [("Bad", "WHEEL", []), ("other", "WHEEL", [PY]), ("bad", "RECORD", [PY])],
+)
+def test_what_pdms_backend_leaves_of_a_build_is_no_package(tmp_path, project, file, releases):
+    info = {f".pdm-build/bad-1.0.dist-info/{it}": METADATA for it in ("METADATA", file)}
+    settings = f'[project]\nname = "{project}"\ndynamic = ["version"]\n'
+    survey = search([write(tmp_path, info | {"pyproject.toml": settings})])
+    assert (found(survey), survey.unread) == (releases, [])
+
+
 def test_a_script_needs_no_suffix_and_may_be_named(tmp_path):
     path = write(tmp_path, {"bin/tool": f"#!/usr/bin/env -S uv run\n{SCRIPT}"}) / "bin/tool"
     path.chmod(0o755)

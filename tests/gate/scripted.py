@@ -2,7 +2,8 @@
 
     python scripted.py built|plain COMMAND...
 
-A folder with a file `STOPPED` is stopped, with all below it, and so is an archive with that word.
+A folder with a file `STOPPED` is stopped, with all below it, and so is an archive with that word,
+and a folder whose package.json or Cargo.toml is that word.
 In the folder GATE_TEST, a link `orders/stop` stops its target, and `asked` gets the questions.
 With GATE_LASTS, its verdicts last so many seconds. GATE_MARKS gives it the real patterns.
 """
@@ -15,9 +16,16 @@ import time
 from pathlib import Path
 
 
+def _is_marked(folder):
+    described = (folder / it for it in ("package.json", "Cargo.toml"))
+    return os.path.exists(folder / "STOPPED") or any(
+        os.path.isfile(it) and it.read_text() == "STOPPED" for it in described
+    )
+
+
 class Judge:
     magics = ((0, b"PK"), (257, b"ustar"))
-    named, held, made_at = ("/faulty", "/slow", "/good"), ("/STOPPED",), ("/new",)
+    named, held, made_at = ("/faulty", "/slow", "/good"), ("/STOPPED", "/Cargo.toml"), ("/new",)
 
     def __init__(self, env, forget):
         self._folder, self._denied = Path(env["GATE_TEST"]), []
@@ -41,7 +49,7 @@ class Judge:
 
     def _is_stopped(self, folder):
         above = Path(folder), *Path(folder).parents
-        return any(it in self._later or os.path.exists(it / "STOPPED") for it in above)
+        return any(it in self._later or _is_marked(it) for it in above)
 
     def _deny(self, path):
         self._denied.append(path)
@@ -60,6 +68,9 @@ class Judge:
             raise RuntimeError("the judge is at fault")
         while folder.endswith("/slow") and not (self._folder / "go-on").exists():
             time.sleep(0.01)
+        return not self._is_stopped(folder)
+
+    def is_outside_packages(self, folder):
         return not self._is_stopped(folder)
 
     def may_open(self, path, pid):

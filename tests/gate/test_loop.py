@@ -203,6 +203,7 @@ def test_odd_names_and_addresses_fail_only_as_they_would_without_the_gate(gated)
 
 def test_a_file_whose_path_is_too_long_to_judge_is_refused_with_the_reason(gated):
     code = "import os\nfor _ in range(20): os.mkdir('a' * 250); os.chdir('a' * 250)"
+    code += "\nos.mkdir('node_modules')"
     assert "could not judge" in gated.python(code, code=1).stderr
 
 

@@ -86,6 +86,37 @@ def test_each_open_has_the_outcome_that_its_real_path_and_its_bytes_call_for(gat
     assert denied > 20 and descriptors == 4
 
 
+@pytest.mark.parametrize(
+    ("mark", "writes"),
+    [
+        ("good/package.json", ["good/package.json"]),
+        ("crate/Cargo.toml", ["crate/Cargo.toml", "crate/lib/code"]),
+        ("plain/STOPPED", ["plain/lib/code", "plain/STOPPED"]),
+    ],
+)
+def test_what_is_written_over_a_folder_in_use_counts_at_once(gated, mark, writes):
+    """What was there before is written by a call that neither the filter nor the library sees."""
+    code = f"""if True:
+        mark, libc = {mark!r}, __import__("ctypes").CDLL(None)
+        os.makedirs(folder := os.path.dirname(mark) + "/lib")
+        for _ in range(10):
+            open(mark, "w").close(), open(code := folder + "/code", "w").close()
+            if mark.endswith("STOPPED"):
+                os.unlink(mark)
+            time.sleep(.05)
+            for _ in range(20):
+                open(code).close()
+            for it in {writes}:
+                fd = libc.creat(it.encode(), 0) if os.path.exists(it) else os.open(it, 0o101)
+                os.write(fd, b"STOPPED"), os.close(fd)
+            try:
+                print(open(code).name)
+            except PermissionError:
+                print("denied")
+    """
+    assert gated.python(SETTLED + code).stdout.split() == ["denied"] * 10
+
+
 NAMES = (
     *("node_modules", "node_modules", ".pnpm", ".store", ".pnpm-config", "package", "@scope", "a"),
     *("a@1.0.0", "a@1@@@1", "m@v1.0.0", "@v", "cache", "download", ".fingerprint", "bin", "v10"),
@@ -236,3 +267,46 @@ def test_a_filter_of_a_programs_own_meets_no_call_that_the_program_has_not_made(
         os.execvp("cat", ["cat", *["good/code"] * 20])
     """
     assert built.python(SETTLED + code).stdout == "good/code\n" * 20
+
+
+DEEP = """if True:
+    import subprocess
+    def descend():
+        for _ in range(25):
+            os.mkdir("d" * 200), os.chdir("d" * 200)
+    def attempt(name, content=None):
+        if content is not None:
+            with open(name, "w") as file:
+                file.write(content)
+        try:
+            print(open(name).read())
+        except PermissionError:
+            print("denied")
+"""
+
+
+def test_ordinary_work_goes_on_beyond_the_longest_path(gated):
+    code = """
+    descend(), os.mkdir("more"), attempt("more/file", "text")
+    assert not os.path.exists(".notes/missing") and subprocess.check_output(["cat", "more/file"])
+    """
+    result = gated.python(SETTLED + DEEP + code)
+    assert (result.stdout, result.stderr) == ("text\n", "")
+
+
+def test_no_package_is_read_there(gated):
+    code = """
+    top = os.open(".", os.O_PATH)
+    descend(), attempt("archive", "PK\\3\\4")
+    os.symlink("archive", "link"), attempt("link")
+    os.mkdir("sdist"), open("sdist/PKG-INFO", "w").close(), attempt("sdist/code", "")
+    moving = lambda: os.rename("good", "moved", src_dir_fd=top)
+    for change in (lambda: os.mkdir("node_modules"), moving):
+        try:
+            change()
+        except PermissionError:
+            print("denied")
+    os.fchdir(top), os.chdir("bad"), descend(), attempt("code", "")
+    """
+    result = gated.python(SETTLED + DEEP + code, code=1)
+    assert result.stdout.split() == ["denied"] * 6 and "4,095 bytes" in result.stderr

@@ -14,6 +14,8 @@ from keelmirror.toolchains.npm.installers.trees import in_folders
 from keelmirror.toolchains.scan.unpacked import unpacked_in
 from tests.installers.conftest import trial
 from tests.installers.test_handed_on import javascript
+from tests.support import cargo, golang
+from tests.support.maven import write
 from tests.support.packages import npm_tarball
 from tests.support.paths import REASON
 from tests.support.pythons import sha256
@@ -94,3 +96,64 @@ def test_a_batch_of_yarns_zips_clears_none_that_is_stopped(trial):
     code = f"""for (const it of {json.dumps([*names, js.name])})
         try {{ require(it), console.log(it) }} catch {{}}"""
     assert trial.run("node", "-r", "./.pnp.cjs", "-e", code).stdout.split() == names[:-1]
+
+
+OVERWRITES = """
+const fs = require("fs"), [folder, manifest] = process.argv.slice(1), code = folder + "/index.js";
+for (const began = Date.now(); Date.now() - began < 200; ) fs.readFileSync(code);
+fs.writeFileSync(folder + "/package.json", manifest);
+fs.writeFileSync(code, "console.log('it ran')");
+eval(fs.readFileSync(code, "utf8"));
+"""
+
+
+def test_a_package_that_is_overwritten_in_place_is_judged_again_at_once(trial):
+    js = javascript(trial, "npm")
+    trial.cluster.publish(*(npm_tarball(trial.dist, js.name, it) for it in ("1.0.0", "2.0.0")))
+    trial.cluster.revoke(f"pkg:npm/{js.name}@2.0.0")
+    folder = trial.project / "node_modules" / js.name
+    good, bad = (json.dumps({"name": js.name, "version": it}) for it in ("1.0.0", "2.0.0"))
+    for _ in range(3):
+        write(folder / "package.json", good), write(folder / "index.js", "")
+        result = trial.run("node", "-e", OVERWRITES, folder, bad, code=None)
+        assert result.returncode == 3 and "it ran" not in result.stdout, result.output
+
+
+@pytest.mark.parametrize(
+    ("release", "code", "description", "text"),
+    [
+        (
+            "cargo/NAME@2.0.0",
+            "NAME/src/lib.rs",
+            "NAME/Cargo.toml",
+            '[package]\nname = "NAME"\nversion = "1.0.0"\n',
+        ),
+        (
+            "golang/example.com/NAME@v1.2.0",
+            "example.com/NAME/lib.go",
+            "modules.txt",
+            "# example.com/NAME v1.0.0\n## explicit\nexample.com/NAME\n",
+        ),
+    ],
+    ids=["cargo", "go"],
+)
+def test_so_is_a_vendored_one(trial, release, code, description, text):
+    name = javascript(trial, "npm").name
+    release, code, description, text = (
+        it.replace("NAME", name) for it in (release, code, description, text)
+    )
+    trial.cluster.publish(
+        cargo.crate(trial.dist, name, "2.0.0"),
+        golang.module_zip(trial.dist, f"example.com/{name}", "v1.2.0"),
+    )
+    trial.cluster.revoke(f"pkg:{release}")
+    for path, content in (
+        (code, ""),
+        (description, text),
+        (f"{name}/.cargo-checksum.json", json.dumps({"files": {}, "package": "0" * 64})),
+    ):
+        write(trial.project / "vendor" / path, content)
+    script = f"""cd vendor; for _ in 1 2 3; do sleep .1; cat {code}; done
+        printf %s "$1" >{description}; echo it ran >{code}; cat {code}"""
+    result = trial.run("sh", "-ec", script, "-", text.replace("1.0.0", release[-5:]), code=3)
+    assert "it ran" not in result.stdout

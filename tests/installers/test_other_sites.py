@@ -1,5 +1,6 @@
 """Below `keel run`, stopped bytes do not run, whichever site has them."""
 
+import gzip
 import hashlib
 import os
 import shlex
@@ -12,6 +13,7 @@ from functools import partial
 from http.server import ThreadingHTTPServer
 
 import pytest
+import pyzstd
 
 from tests.support.cluster import eventually
 from tests.support.packages import tar_bytes
@@ -102,6 +104,56 @@ def test_nor_is_it_left_for_a_later_step(trial, maker):
     trial.revoke()
     assert REASON in trial.run("curl", "-fsSo", "tool", f"{maker}/script", code=3).stderr
     assert not [*trial.project.iterdir()]
+
+
+def test_a_plain_download_is_refused_in_a_way_that_no_program_tries_again(trial):
+    offer(trial)
+    body, asked = (trial.dist / "script").read_bytes(), []
+
+    class AtOnce(_Quiet):
+        def do_GET(self):
+            asked.append(self.path)
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+
+    url = trial.serve(trial.dist, handler=AtOnce)
+    trial.victim = f"sha256:{sha256(trial.dist / 'script')}"
+    trial.revoke()
+    for line in (f"wget --tries=2 -O tool {url}", f"curl -sS -o tool {url}", f"{RUN} {url}"):
+        assert not has_run(trial, f"{line}; echo went on") and not trial.result.stdout
+        assert trial.result.returncode and REASON in trial.result.stderr, trial.result.output
+    assert len(asked) == 3 and "403" in trial.result.stderr
+
+
+@pytest.mark.parametrize(("coding", "module"), [("gzip", gzip), ("zstd", pyzstd)])
+def test_an_encoded_plain_answer_counts_by_what_it_decodes_to(trial, coding, module):
+    code = f"echo {trial.name} ran\n".encode() + b"#\n" * 300_000
+
+    class Encoding(_Quiet):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("Content-Encoding", coding)
+            self.end_headers()
+            self.wfile.write(module.compress(code))
+
+    decoding = f'__import__("{module.__name__}").decompress(got.read())[:99]'
+    line = f"{RUN.replace('got.read()', decoding)} {trial.serve(trial.dist, handler=Encoding)}"
+    assert has_run(trial, line), trial.result.output
+    trial.victim = f"sha256:{hashlib.sha256(code).hexdigest()}"
+    trial.revoke()
+    assert not has_run(trial, line) and REASON in trial.result.stderr, trial.result.output
+
+
+def test_a_server_may_wait_with_its_body_until_the_head_has_arrived(trial):
+    class Waiting(_Quiet):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            eventually((trial.project / "got").exists)
+            self.wfile.write(b"echo it ran")
+
+    line = RUN.replace("os.system", 'open("got", "w"); os.system')
+    url = trial.serve(trial.dist, handler=Waiting)
+    assert trial.run("sh", "-c", f"{line} {url}").stdout == "it ran\n"
 
 
 def test_a_piped_download_may_trust_its_site_in_its_own_way(trial, maker):

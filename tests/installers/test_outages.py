@@ -62,14 +62,16 @@ def test_in_an_outage_any_command_starts_and_no_tool_installs_from_its_cache(tmp
                 list(threads.map(check, projects, projects.values()))
 
 
-def test_an_outage_after_an_install_has_ended_takes_out_nothing(tmp_path):
+@pytest.mark.parametrize("by_path", [False, True])
+def test_an_outage_after_an_install_has_ended_takes_out_nothing(tmp_path, by_path):
     with running_cluster(
         tmp_path / "own", mirrors=1, workers=1, signers=1, max_age=MAX_AGE
     ) as cluster:
         trial = Trial(cluster, tmp_path / "machine", "npm")
         with trial.stack, ThreadPoolExecutor() as threads:
             (js := Js(trial, "npm")).publish()
-            script = f"npm install {js.name} && touch ready && until [ -e go ]; do sleep .1; done"
+            npm = trial.folder / "bin/npm" if by_path else "npm"
+            script = f"{npm} install {js.name} && touch ready && until [ -e go ]; do sleep .1; done"
             job = threads.submit(trial.run, "sh", "-c", script)
             try:
                 eventually(lambda: job.done() or (trial.project / "ready").exists())

@@ -13,7 +13,7 @@
 
 enum { READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM, ACCESS, CONFINE }; /* as in kernel.py */
 enum { FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED, AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY,
-       LEVEL, EXPIRED, CONFINING }; /* questions, as in plain_loop.py */
+       LEVEL, EXPIRED, CONFINING, DEEP_READ, DEEP_MAKE, DEEP_MOVE }; /* questions, as in plain_loop.py */
 enum { JOINING = -0x6b65656c, PAGE = 4096, LONG_PATH = 2 * PATH_MAX + 64, OPENAT2 = 437, IN_ROOT = 0x10 };
 static const char GO_STARTS[] = "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size"; /* by opening this */
 static const char LIST[] = "/etc/ld.so.preload", LIBRARY[] = "/keel-gate/restart-before-libasan.so"; /* as in preloading.py */
@@ -43,31 +43,37 @@ static const char *after(const char *text, const char *start) {
     return strncmp(text, start, strlen(start)) ? NULL : text + strlen(start);
 }
 
-/* It changes when the folder or one above it does. 0 if a further change might not show. */
-static uint64_t stamp_with_all_above(const char *folder) {
-    char path[LONG_PATH];
+/* It changes when the folder or one above it does, or a description in one. 0 if a further change might not show. */
+static uint64_t stamp_with_all_above(char *folder, char *end) {
     uint64_t stamp = 1;
     int64_t settled = now(CLOCK_REALTIME) - SETTLED_NS, changed = 0;
-    for (strcpy(path, folder);;) {
-        if (!identify(AT_FDCWD, *path ? path : "/", &stamp, &changed) || changed > settled) return 0;
-        char *last = strrchr(path, '/');
-        if (!last || !path[1]) return stamp;
-        *last = 0;
+    for (identify(AT_FDCWD, "/", &stamp, &changed); end > folder + 1; end = (char *)last_slash(folder, end)) {
+        if (!(stamp = stamp_of(folder, end, stamp, fits_any(table->named, folder, end), &changed)) || changed > settled) return 0;
+        stamp = with_descriptions(folder, end, stamp, &changed);
     }
+    return changed > settled ? 0 : stamp;
+}
+
+static uint64_t with_all_manifests(char *folder, char *end, uint64_t state) {
+    for (; end > folder + 1; end = (char *)last_slash(folder, end)) state = with_manifest(table, folder, end, state);
+    return state;
 }
 
 static int ask_about_level(void *gate, const char *folder) { return ask(gate, LEVEL, 0, folder, -1); }
 
-/* A folder may be clean though one above it is not, as beside a stopped package in an environment. */
-static int folder_answer(struct gate *gate, int pid, char *folder) {
+/* A folder may be clean though one above it is not, as beside a stopped package in an environment.
+ * Such an answer is trusted as briefly as in `is_clean`. */
+static int folder_answer(struct gate *gate, int pid, char *folder, int64_t written) {
     char *end = folder + strlen(folder);
+    int64_t time = now(CLOCK_REALTIME);
     uint64_t hash = hash_of(FOLDER, folder, end), key = mix(hash, table->epoch);
-    uint64_t state = mix(mix(key, table->changes), now(CLOCK_REALTIME) / TRUSTED_NS);
-    if (table->recent[hash % RECENT] == state) return YES;
-    if (!after(folder, "/proc/") && is_clean(table, folder, end, ask_about_level, gate)) return YES;
-    uint64_t stamp = stamp_with_all_above(folder);
+    uint64_t state = mix(mix(key, table->changes), time / TRUSTED_NS);
+    _Atomic uint64_t *recent = &table->recent[hash % RECENT & -2]; /* the second word is with the manifests */
+    if (recent[0] == state && !is_new(written, time) && recent[1] == with_all_manifests(folder, end, state)) return YES;
+    if (!after(folder, "/proc/") && is_clean(table, folder, end, written, ask_about_level, gate)) return YES;
+    uint64_t with_manifests = with_all_manifests(folder, end, state), stamp = stamp_with_all_above(folder, end);
     int answer = stamp && has(table, mix(key, stamp)) ? YES : ask(gate, FOLDER, pid, folder, -1);
-    if (answer == YES) table->recent[hash % RECENT] = state;
+    if (answer == YES) recent[0] = state, recent[1] = with_manifests;
     if (answer == YES && stamp && !has(table, mix(key, stamp))) add(table, mix(key, stamp));
     return answer;
 }
@@ -172,7 +178,8 @@ static int file_answer(struct gate *gate, int pid, struct found *found) {
     if (!found->missing && !S_ISREG(found->status.st_mode)) return YES;
     char *last = strrchr(found->path, '/');
     *last = 0;
-    int answer = folder_answer(gate, pid, *found->path ? found->path : (char[]){"/"});
+    int64_t written = found->missing ? 0 : nanoseconds(found->status.st_ctim);
+    int answer = folder_answer(gate, pid, *found->path ? found->path : (char[]){"/"}, written);
     *last = '/';
     if (answer == THIS_ONCE) return YES;
     if (answer == NO && ask(gate, OPEN, pid, found->path, -1) == NO) return NO;
@@ -181,15 +188,17 @@ static int file_answer(struct gate *gate, int pid, struct found *found) {
 
 static int answer_for(struct gate *gate, int pid, int kind, int folder, char *name) {
     struct found found;
-    int answer = YES, error = find(pid, folder, name, kind >= MAKE, &found);
-    if (error == EPERM || error == EMFILE || error == ENFILE || error == ENOMEM || error == EOVERFLOW)
-        answer = ask(gate, UNSEEN, pid, "", error);
+    char copy[PATH_MAX];
+    int answer = YES, error = find(pid, folder, strcpy(copy, name), kind >= MAKE, &found);
+    if (error == EPERM || error == EMFILE || error == ENFILE || error == ENOMEM) answer = ask(gate, UNSEEN, pid, "", error);
+    else if (error == EOVERFLOW && kind != MOVE_FROM)
+        answer = ask(gate, kind == MAKE ? DEEP_MAKE : kind == MOVE ? DEEP_MOVE : DEEP_READ, pid, name, folder);
     else if (error) answer = YES; /* the call fails in the same way, or it is about no file */
     else if (kind == MAKE && !access(found.path, F_OK)) answer = YES; /* as by `mkdir -p` */
     else if (kind == MOVE_FROM) ask(gate, MOVING, pid, found.path, -1);
     else if (kind >= MAKE) tell_of_made(gate, pid, kind, found.path);
     else if (name[0] == '.' && !name[1] && kind == EXEC)
-        answer = folder_answer(gate, pid, found.path) != NO ? YES : ask(gate, RUN_IN, pid, found.path, -1);
+        answer = folder_answer(gate, pid, found.path, 0) != NO ? YES : ask(gate, RUN_IN, pid, found.path, -1);
     else if (kind < START || !found.missing) answer = file_answer(gate, pid, &found);
     if (!error && kind == START && answer != NO) answer = ask(gate, STARTED, pid, found.path, -1);
     if (found.fd >= 0) close(found.fd);

@@ -57,7 +57,7 @@ static bool may_wait(int folder, const char *path) {
     return waits;
 }
 
-enum { FEW_CALLS = 8, SHORT_PATH = 1024, ROOM = SHORT_PATH + 16 };
+enum { FEW_CALLS = 8, SHORT_PATH = 1024, ROOM = SHORT_PATH + MORE };
 
 /* Null for a program's first calls, which cost less than getting it, and if the gate gives none.
  * It is asked again after any process has added a filter, or changed its root or its mounts. */
@@ -99,10 +99,12 @@ static bool conclude_open(struct table *table, int *fd, const char *name) {
     if (*fd < 0) return errno == ENOENT ? !may_be_notes(name) : errno == ENOTDIR || errno == EINTR;
     char path[ROOM], *end;
     struct stat status;
-    if (!syscall(SYS_fstat, *fd, &status) && !S_ISREG(status.st_mode)) return true;
-    if ((end = path_of(*fd, path))) {
+    bool is_seen = !syscall(SYS_fstat, *fd, &status);
+    if (is_seen && !S_ISREG(status.st_mode)) return true;
+    if (is_seen && (end = path_of(*fd, path))) {
         if (is_the_kernels(path, end)) return true; /* to read it might wait, or use it up */
-        if (is_clean(table, path, (char *)last_slash(path, end), NULL, NULL) && !may_be_archive(table, *fd)) return true;
+        char *folder_end = (char *)last_slash(path, end);
+        if (is_clean(table, path, folder_end, nanoseconds(status.st_ctim), NULL, NULL) && !may_be_archive(table, *fd)) return true;
         /* To close it would end the program's locks on the file. So the gate judges the descriptor,
          * and if it lets this call go on, the kernel finds no such name. */
         uint64_t judged = hash_of(NO_PATH, path, end);
@@ -198,6 +200,19 @@ static int move_unpaused(int from, const char *old, int to, const char *new, uns
     return 0;
 }
 
+/* A file such as PKG-INFO makes a package of its folder, so all folders are looked at again. */
+static void note_created(const char *name) {
+    int before = errno;
+    struct table *table = name ? usable_table() : NULL;
+    errno = before;
+    if (!table) return;
+    char last[NAME_MAX + 2], *end = last + 1;
+    for (*last = '/'; *name; name++)
+        if (*name == '/') end = last + 1;
+        else if (end < last + sizeof last) *end++ = *name;
+    if (fits_any(table->held, last, end)) note_change(table, "", "");
+}
+
 /* Calls the next definition of `name`, or else evaluates `plain`. */
 #define NEXT(name, plain, ...)                                                                     \
     ({                                                                                             \
@@ -207,9 +222,10 @@ static int move_unpaused(int from, const char *old, int to, const char *new, uns
         next ? next(__VA_ARGS__) : plain;                                                          \
     })
 
-#define RESTARTING(name, failure, restarts, plain, ...)                                            \
+#define RESTARTING(name, failure, restarts, created, plain, ...)                                   \
     for (;;) {                                                                                     \
         __auto_type result = NEXT(name, plain, __VA_ARGS__);                                       \
+        if (result != failure) note_created(created);                                              \
         if (result != failure || errno != EINTR || !(restarts)) return result;                     \
     }
 
@@ -239,14 +255,14 @@ CHANGE(renameat2, (int from, const char *old, int to, const char *new, unsigned 
 int access(const char *path, int mode) {
     int before = errno;
     if (mode == R_OK && usable_table()) return errno = before, syscall(SYS_faccessat, MARKED(AT_FDCWD), path, mode);
-    RESTARTING(access, -1, true, syscall(SYS_faccessat, AT_FDCWD, path, mode), path, mode)
+    RESTARTING(access, -1, true, NULL, syscall(SYS_faccessat, AT_FDCWD, path, mode), path, mode)
 }
 
 #ifdef __aarch64__ /* where these are paused too */
 #define CALL(name, parameters, plain, ...)                                                         \
     int name parameters {                                                                          \
         int before = errno;                                                                        \
-        RESTARTING(name, -1, true, plain, __VA_ARGS__)                                             \
+        RESTARTING(name, -1, true, NULL, plain, __VA_ARGS__)                                       \
     }
 CALL(execve, (const char *path, char *const *argv, char *const *env),
      syscall(SYS_execve, path, argv, env), path, argv, env)
@@ -264,7 +280,8 @@ CALL(execv, (const char *path, char *const *argv), syscall(SYS_execve, path, arg
         if (conclude_open(table, &fd, path)) return errno = fd < 0 ? errno : before, fd;           \
         flags &= ~JUDGED;                                                                          \
     }                                                                                              \
-    RESTARTING(name, -1, !may_wait(at, path), syscall(SYS_openat, at, path, flags, mode), __VA_ARGS__)
+    RESTARTING(name, -1, !may_wait(at, path), flags & O_CREAT ? path : NULL,                       \
+               syscall(SYS_openat, at, path, flags, mode), __VA_ARGS__)
 
 #define READ_MODE                                                                                  \
     va_list rest;                                                                                  \
@@ -308,7 +325,8 @@ static int own_open(const char *path, int flags) { OPENING(open64, AT_FDCWD, 0, 
         int before = errno;                                                                        \
         if (flags_of(how) >= 0 && usable_table())                                                  \
             return errno = before, stream_of(own_open(path, flags_of(how)), how);                  \
-        RESTARTING(fopen##size, NULL, !may_wait(AT_FDCWD, path), _IO_fopen(path, how), path, how)  \
+        RESTARTING(fopen##size, NULL, !may_wait(AT_FDCWD, path), *how == 'r' ? NULL : path,        \
+                   _IO_fopen(path, how), path, how)                                                \
     }
 OPENS()
 OPENS(64)

@@ -20,6 +20,7 @@ enum { NOT_READING = O_WRONLY | O_TRUNC | O_EXCL | O_DIRECTORY | O_PATH };
 enum { JUDGED = 1 << 30 };                /* as in kernel.py */
 enum { NO, YES, THIS_ONCE, AGAIN, QUIET }; /* answers, as in plain_loop.py */
 enum { KNOWN = 1 << 17, WAYS = 4, RECENT = 1 << 14, AGES = 1 << 12, RULES = 1 << 16 };
+enum { MORE = 24 }; /* the room for a further name behind a path */
 enum { HEAD = 512, MAGICS = 16, PATTERNS = 24, PATTERN = 32, LISTING = 2048, MANY_NAMES = 200, MOST_NAMES = 4000 };
 enum { ZIP_TAIL = 22 + 0xFFFF, TRUSTED_NS = 10000000, LARGE_TRUSTED_NS = 500000000, SETTLED_NS = 20000000, SILENT_NS = 2000000000 };
 #define NO_PATH 0xcbf29ce484222325u /* the hash of the root, whose path is empty */
@@ -116,6 +117,13 @@ static inline const char *last_slash(const char *start, const char *end) {
     return end;
 }
 
+/* The end of the outermost node_modules in a path, or null. */
+static inline const char *end_of_tree(const char *path, const char *end) {
+    for (const char *at = path + 1; at <= end; at++)
+        if ((at == end || *at == '/') && IS_MODULES(path, at)) return at;
+    return 0;
+}
+
 /* An installer that looks for its notes is of interest, also if they are missing. No other missing file is. */
 static inline bool may_be_notes(const char *name) {
     const char *end = name;
@@ -134,21 +142,43 @@ static inline bool identify(int at, const char *name, uint64_t *stamp, int64_t *
     return true;
 }
 
-/* What a verdict on a folder is bound to: its path and identity, and that of its package.json if it
- * may be a package. Bytecode stands for the files above it. 0 if it is missing. There must be room
- * for a further name behind `end`. */
-static inline uint64_t stamp_of(char *path, char *end, uint64_t hash, bool is_named, int64_t *changed) {
-    enum { MORE = sizeof "/package.json" };
-    const char *more = is_named ? "/package.json" : IS_BYTECODES(path, end) ? "/..\0........." : 0;
+/* Likewise for the folder whose path ends at `end`, followed by `more`. There must be room for that.
+ * False if it cannot be told. A missing name in the folder leaves the stamp as it is. */
+static inline bool identify_in(char *path, char *end, const char *more, uint64_t *stamp, int64_t *changed) {
     char kept[MORE];
-    for (int at = 0; at < MORE; at++) kept[at] = end[at];
-    *end = 0;
-    bool is_there = identify(AT_FDCWD, path, &hash, changed);
-    for (int at = 0; more && at < MORE; at++) end[at] = more[at];
-    if (more && !identify(AT_FDCWD, path, &hash, changed) && errno != ENOENT) is_there = false;
-    for (int at = 0; at < MORE; at++) end[at] = kept[at];
-    return is_there ? hash | 1 : 0;
+    int size = 0;
+    do kept[size] = end[size], end[size] = more[size];
+    while (more[size++]);
+    bool is_told = identify(AT_FDCWD, path, stamp, changed) || (*more && errno == ENOENT);
+    while (size--) ((volatile char *)end)[size] = kept[size]; /* or the compiler would call memcpy */
+    return is_told;
 }
+
+/* What a verdict on a folder is bound to: its path and identity, and that of its package.json if it
+ * may be a package. Bytecode stands for the files above it. 0 if it is missing. */
+static inline uint64_t stamp_of(char *path, char *end, uint64_t hash, bool is_named, int64_t *changed) {
+    const char *more = is_named ? "/package.json" : IS_BYTECODES(path, end) ? "/.." : 0;
+    return identify_in(path, end, "", &hash, changed) && (!more || identify_in(path, end, more, &hash, changed)) ? hash | 1 : 0;
+}
+
+/* The files by which the judges tell other ecosystems' releases, as in marks.py. */
+static inline uint64_t with_descriptions(char *path, char *end, uint64_t stamp, int64_t *changed) {
+    static const char names[][MORE] = {"/PKG-INFO", "/Cargo.toml", "/.cargo-checksum.json", "/modules.txt"};
+    for (size_t at = 0; at < sizeof names / MORE; at++) identify_in(path, end, names[at], &stamp, changed);
+    return stamp;
+}
+
+/* Mixes in the package.json of a folder that may be a package, which is looked at for every open. */
+static inline uint64_t with_manifest(struct table *table, char *path, char *end, uint64_t state) {
+    int64_t changed = 0;
+    bool is_store = fits("##v/", path, end) && !end_of_tree(path, end); /* pnpm's, which is read a lot */
+    if (is_store || !fits_any(table->named, path, end)) return state;
+    identify_in(path, end, "/package.json", &state, &changed);
+    return mix(state, 1);
+}
+
+/* Whether a file of that date may be younger than a look at its folders in these 10 ms. */
+static inline bool is_new(int64_t written, int64_t time) { return written > time - time % TRUSTED_NS - SETTLED_NS; }
 
 enum listed { ORDINARY, BYTECODES, SOURCES };
 
@@ -174,44 +204,60 @@ LARGE_FRAME bool is_unmarked(struct table *table, int above, const char *folder,
     return !size && !is_marked;
 }
 
+enum level { UNCLEAN, CLEAN, DESCRIBED /* clean, for as long as `with_descriptions` gives the same */ };
+
 /* Whether that folder by itself stands in the way of no file in it or below it. */
-static inline bool is_clean_level(struct table *table, uint64_t epoch, char *path, char *end, uint64_t hash, asker ask, void *context) {
+static inline enum level level_of(struct table *table, uint64_t epoch, char *path, char *end, uint64_t hash, asker ask, void *context) {
     bool is_named = fits_any(table->named, path, end), may_list = !is_named && table->lists;
     int64_t time = now(CLOCK_REALTIME), changed = 0;
-    uint64_t stamp = stamp_of(path, end, hash, is_named, &changed), key = mix(stamp, epoch);
+    uint64_t stamp = stamp_of(path, end, hash, is_named, &changed);
     /* A large folder that a build fills is not listed again for each file. */
     uint64_t lately = mix(mix(mix(hash, epoch), table->laid), time / LARGE_TRUSTED_NS);
     _Atomic uint64_t *listed = &table->recent[mix(hash, 1) % RECENT];
-    if (!stamp) return false;
-    if ((may_list && (has(table, stamp) || *listed == lately)) || has(table, key)) return true;
+    if (!stamp) return UNCLEAN;
+    if (may_list && (has(table, stamp) || *listed == lately)) return CLEAN;
     char kept = *end;
     *end = 0;
     int answer = YES, names = 0;
-    if (may_list && is_unmarked(table, AT_FDCWD, path, IS_BYTECODES(path, end) ? BYTECODES : ORDINARY, &names)) key = stamp;
-    else answer = ask ? ask(context, path) : NO;
+    uint64_t key = stamp, marked = mix(stamp, DESCRIBED); /* the second spares a listing */
+    bool is_plain = may_list && !has(table, marked) &&
+                    is_unmarked(table, AT_FDCWD, path, IS_BYTECODES(path, end) ? BYTECODES : ORDINARY, &names);
+    if (!is_plain) key = mix(is_named ? stamp : with_descriptions(path, end, stamp, &changed), epoch);
+    bool is_known = !is_plain && has(table, key);
+    if (!is_plain && !is_known) answer = ask ? ask(context, path) : NO;
     *end = kept;
     if (answer != NO && names > MANY_NAMES) *listed = lately;
     /* The clock that dates files is coarse, so a further change might not show. */
-    if (answer == YES && changed <= time - SETTLED_NS) add(table, key);
-    return answer != NO;
+    if (answer == YES && changed <= time - SETTLED_NS) {
+        if (!is_known) add(table, key);
+        if (may_list && !is_plain && !has(table, marked)) add(table, marked);
+    }
+    return answer == NO ? UNCLEAN : is_plain || is_named ? CLEAN : DESCRIBED;
 }
 
 /* Whether every file directly in a folder may be read, archives aside. Its path is real, and ends at
- * `end`. Each folder on the way is looked at again after 10 ms, or a change in it or above it. */
-static inline bool is_clean(struct table *table, char *path, char *end, asker ask, void *context) {
+ * `end`. Each folder on the way is looked at again after 10 ms, after a change in it or above it, and
+ * if its package.json has changed. So it is for a file that was `written` since the last look, except
+ * where only a new name could matter and the library, which counts those, is asking. */
+static inline bool is_clean(struct table *table, char *path, char *end, int64_t written, asker ask, void *context) {
     if (end - path < 2 || IS_MODULES(path, end)) return false; /* whose notes tell of an install */
-    uint64_t epoch = table->epoch, hash = NO_PATH, state = mix(mix(hash, epoch), now(CLOCK_REALTIME) / TRUSTED_NS);
-    bool is_current = ask; /* the loop has seen to that */
+    int64_t time = now(CLOCK_REALTIME);
+    uint64_t epoch = table->epoch, hash = NO_PATH, state = mix(mix(hash, epoch), time / TRUSTED_NS);
+    bool is_old = !is_new(written, time), may_trust = is_old || !ask, is_current = ask; /* the loop has seen to that */
     state = mix(state, table->ages[hash % AGES]);
     for (char *at = path; at < end;) {
         do hash = mix(hash, (unsigned char)*at++);
         while (at < end && *at != '/');
         state = mix(mix(state, hash), table->ages[hash % AGES]);
-        if (table->recent[hash % RECENT] == state) continue;
+        uint64_t seen = table->recent[hash % RECENT];
+        if ((may_trust && seen == state + CLEAN) || (is_old && seen == state + DESCRIBED)) continue;
+        state = with_manifest(table, path, at, state);
+        if (may_trust && seen == state + CLEAN) continue;
         if (!is_current && (has_expired(table) || now(CLOCK_BOOTTIME) - table->heard_at > SILENT_NS)) return false;
         is_current = true;
-        if (!is_clean_level(table, epoch, path, at, hash, ask, context)) return false;
-        table->recent[hash % RECENT] = state;
+        enum level level = level_of(table, epoch, path, at, hash, ask, context);
+        if (level == UNCLEAN) return false;
+        table->recent[hash % RECENT] = state + level;
     }
     return true;
 }
@@ -246,13 +292,6 @@ static inline bool may_be_archive(struct table *table, int fd) {
 static inline void note_change(struct table *table, const char *path, const char *end) {
     table->ages[hash_of(NO_PATH, path, last_slash(path, end)) % AGES]++;
     table->changes++;
-}
-
-/* The end of the outermost node_modules in a path, or null. */
-static inline const char *end_of_tree(const char *path, const char *end) {
-    for (const char *at = path + 1; at <= end; at++)
-        if ((at == end || *at == '/') && IS_MODULES(path, at)) return at;
-    return 0;
 }
 
 static inline uint64_t quiet_key(uint64_t epoch, const char *path, const char *tree) {

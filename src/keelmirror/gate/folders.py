@@ -313,4 +313,4 @@ def _sources(key: Key) -> list[str]:
         return [f"{folder}/package.json"]
     if ecosystem == marks.OTHER_MODULES:
         return [folder, *marks.scopes_in(folder)]
-    return [folder, f"{folder}/modules.txt"] if ecosystem == "golang" else [folder]
+    return [folder, *(f"{folder}/{it}" for it in marks.TOLD_BY.get(ecosystem, ()))]

@@ -42,6 +42,9 @@ class Judge(Protocol):
         It looks for such a change after each exec, mkdir and rename below the gate.
         """
 
+    def is_outside_packages(self, folder: str) -> bool:
+        """Whether no package, allowed or not, lies in it or around it."""
+
     def may_open(self, path: str, pid: int) -> bool:
         """For each file that is opened for reading, or run, in a folder that is not clean.
 

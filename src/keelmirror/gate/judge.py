@@ -15,9 +15,10 @@ import stat
 import time
 
 from keelmirror.gate import bytecode, marks, outputs
+from keelmirror.gate.bare_installs import BareInstalls
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
-from keelmirror.gate.magics import ARCHIVES, SCRIPT
+from keelmirror.gate.magics import ARCHIVES, is_plain_script
 from keelmirror.gate.own_copies import OwnCopies
 from keelmirror.gate.programs import call_of_installer, command_line, is_uv
 from keelmirror.gate.renames import Movers, Renames
@@ -33,8 +34,7 @@ if TYPE_CHECKING:
     from keelmirror.gate.line import Message
 
 _SHOWN = 20
-_ZIP_END, _ZIP_TAIL = b"PK\5\6", 22 + 0xFFFF  # its last record, and the bytes that have that
-_REPACKED, _FIRST_NAME = b"node_modules/", 30  # and where a zip has that
+_REPACKED, _FIRST_NAME = b"node_modules/", 30  # a name, and where a zip has its first
 _KILLED = -9  # as a program is that may not start
 _MOST_PROGRAMS, _FEW_ZIPS = 100_000, 3
 _ANYONE, _BYSTANDERS, _PROGRAM = "anyone", "bystanders", "as a program"
@@ -51,7 +51,7 @@ class Command:
         self.pid, self.since = pid, time.clock_gettime_ns(outputs.FILE_CLOCK)
         self.denied: dict[tuple[str, ...], Stop] = {}
         self.made: dict[str, int] = {}  # the folders that stand for packages, by `renames.count`
-        self.judged: dict[str, int] = {}  # when a command below it has ended with those clear
+        self.judged: dict[str, int] = {}  # when an install below it has ended with those clear
         # For each command line, the folders whose descriptions and notes it has read.
         self.consulted: dict[bytes, set[str]] = {}
         # Once a daemon of an earlier command may be working for it: the agent's count of refusals.
@@ -84,7 +84,7 @@ class GateJudge:
         self._commands: list[Command] = []  # the outermost first
         self._above: dict[int, list[Command]] = {}
         self._outputs, self._own_copies = outputs.Outputs(), OwnCopies()
-        self._telling_copies = _thread.allocate_lock()
+        self._telling_copies, self._bare_installs = _thread.allocate_lock(), BareInstalls()
         self._first = Command(0)  # for a daemon that has outlived them all
         self._watching, self._watched = _thread.allocate_lock(), set[bytes | None]()
 
@@ -116,6 +116,9 @@ class GateJudge:
             if any(it.reaches(folder) for it in answer.stops):
                 return False
         return not bytecode.may_have_distant_sources(folder)
+
+    def is_outside_packages(self, folder: str) -> bool:
+        return not self._folders.holders(folder)
 
     def may_open(self, path: str, pid: int) -> bool:
         folder, _, name = path.rpartition("/")
@@ -164,6 +167,7 @@ class GateJudge:
         if not self._may_run_written(program, words, pid):
             return False
         self._outputs.settle(pid)
+        self._bare_installs.settle()
         if kind := outputs.kind_of(program, words):
             above = self._commands_above(pid)
             self._outputs.follow(kind, words, pid, lambda it, by: self._wrote(kind, it, above, by))
@@ -186,8 +190,22 @@ class GateJudge:
                 each.mark = answer["mark"]
         if (install := answer["install"]) and install["sandboxed"]:
             self._follow_into_sandbox(install, command, next(iter(_lineage(pid)), pid))
+        elif answer["installs"] and not facts["launched"]:
+            above = self._commands_above(pid)
+            self._bare_installs.follow(pid, lambda: self._judge_laid(command, above))
         stops = answer["stops"]
         return not (stops and self._deny(Stop(stops[0]), pid))
+
+    def _judge_laid(self, command: Command, above: list[Command]) -> None:
+        """This only notes that it was clear. A stop is dealt with at the command's end."""
+        began = time.clock_gettime_ns(outputs.FILE_CLOCK)
+        laid = {it for it in _laid_by(command) if not _was_judged(it, command)}
+        if laid and command in self._commands:
+            self._tell_of_own_copies(command)
+            clear = self._clear_trees(command, laid, set())
+            if not self._stopped_among(command, others := laid - clear, set()):
+                for each in above:
+                    each.judged |= dict.fromkeys((*others, *clear), began)
 
     def _seal_before(self, pid: int, command: Command) -> None:
         """Through Bun's links, a script could change what has yet to be sealed."""
@@ -308,10 +326,7 @@ class GateJudge:
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
         self._outputs.settle(pid, with_running_builds=path.endswith(outputs.PACKAGES))
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
-        is_script = os.pread(fd, len(SCRIPT), 0) == SCRIPT
-        if is_script and _ZIP_END not in os.pread(
-            fd, _ZIP_TAIL, max(0, status.st_size - _ZIP_TAIL)
-        ):
+        if is_plain_script(fd):
             return True
         written = min(status.st_mtime_ns, status.st_ctime_ns)
         reader = next(iter(_lineage(pid)), pid)
@@ -455,6 +470,17 @@ class GateJudge:
 
     def _left_by(self, command: Command, laid: set[str], met: set[str]) -> list[Stop]:
         """The stopped packages that are still there. Those that it has installed are taken out."""
+        stops = self._stopped_among(command, laid, met)
+        self._folders.forget_answers()
+        for stop in stops:
+            if stop.place in laid and stop.is_installed:
+                command.kept += _take_out(stop, command.since, self._home)
+        return stops
+
+    def _stopped_among(self, command: Command, laid: set[str], met: set[str]) -> list[Stop]:
+        """Both sets gain the packages that they stand for. No answer is kept, since each is only
+        about these packages, and not about its whole folder.
+        """
         seen = set[str]()
         for modules in [it for it in laid if it.endswith(f"/{marks.MODULES}")]:
             laid.update(marks.installed(modules))  # it may have been moved there whole
@@ -467,16 +493,11 @@ class GateJudge:
             met.update(marks.releases_in(site or ""))  # pip may lay one over another unread
         holders = {holder for it in (*laid, *met) if (holder := marks.holder_of(it) or it)}
         keys = [key for it in holders for key in self._folders.marked(it) if os.path.isdir(it)]
-        keys = [it for it in keys if it[0] in marks.INSTALLED]
+        keys = [it for it in dict.fromkeys(keys) if it[0] in marks.INSTALLED]
         left = {"laid": [*laid], "met": [*met], "allows unknown": command.may_leave_unknown}
-        left["judged"] = [it for it in laid if 0 < changed_at(it) < command.judged.get(it, 0)]
-        answers = self._folders.read(keys, lambda keys: self._ask_about(keys, command, left))
-        self._folders.forget_answers()  # which were only about these packages
-        stops = [stop for it in answers.values() for stop in it.stops]
-        for stop in stops:
-            if stop.place in laid and stop.is_installed:
-                command.kept += _take_out(stop, command.since, self._home)
-        return stops
+        left["judged"] = [it for it in laid if _was_judged(it, command)]
+        answers = self._ask_about(keys, command, left) if keys else []
+        return [Stop(it) for each in answers for it in each.get("stops", ())]
 
     def _ask_about(
         self, keys: list[Key], command: Command, left: Message | None = None
@@ -540,6 +561,10 @@ class GateJudge:
 def _laid_by(command: Command) -> set[str]:
     made = *command.made, *filter(_may_be_installed, command.renames.follow(command.made))
     return {it for it in made if changed_at(it) >= command.since}
+
+
+def _was_judged(path: str, command: Command) -> bool:
+    return 0 < changed_at(path) < command.judged.get(path, 0)
 
 
 def _installs_of(command: Command) -> list[Message]:

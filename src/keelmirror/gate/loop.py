@@ -36,6 +36,10 @@ _HIDDEN = (
     "the files of {}, and so denied them: the kernel hides a process that has changed its user or"
     " guards its memory. Start keel as that user, give it CAP_SYS_PTRACE, or use --no-gate"
 )
+_TOO_DEEP = (
+    "{}, and so denied it: its whole path is over 4,095 bytes, where the gate allows no package,"
+    " archive, link or rename. Use a shorter path, or --no-gate"
+)
 _UNREADABLE = (
     "{}, and so denied it: it may be run but not read, and its size and arguments are those of an"
     " installer. Make it readable, or use --no-gate"
@@ -155,6 +159,8 @@ class Loop:
                 return THIS_ONCE
             if question == plain.UNSEEN:
                 return self._note_unseen(pid, os.fsdecode(name), fd)
+            if question in (plain.DEEP_READ, plain.DEEP_MAKE, plain.DEEP_MOVE):
+                return self._may_go_deep(question, pid, raw_path, fd)
             if question == plain.FOLDER:
                 return all(judge.folder_is_clean(path) for judge in judges)
             if question == plain.OPEN:
@@ -167,6 +173,18 @@ class Loop:
                 return NO
             self._note_failure(pid, f"{path or 'a file'}: {error!r}")
             return -1 if question == plain.JOIN else NO
+
+    def _may_go_deep(self, question: int, pid: int, name: bytes, folder: int) -> bool:
+        """A rename could take a package that the command has laid out of its end's sight."""
+        from keelmirror.gate import deep_folders
+
+        if question == plain.DEEP_MAKE and deep_folders.may_make(name):
+            return True
+        above = question == plain.DEEP_READ and deep_folders.named_folder_above(pid, folder, name)
+        if above and all(judge.is_outside_packages(above) for judge in self.judges):
+            return True
+        self._note_failure(pid, _TOO_DEEP.format(os.fsdecode(name)))
+        return False
 
     def _expire(self) -> int:
         """An answer that comes meanwhile would lose its deadline, so they forget twice."""
@@ -197,7 +215,7 @@ class Loop:
 
     def _note_unseen(self, pid: int, name: str, error: int) -> int:
         """The kernel hides a process that guards secrets, as gpg does, or is another user's."""
-        if error in (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EOVERFLOW):
+        if error in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
             raise OSError(error, os.strerror(error))
         if (
             error == errno.EPERM

@@ -43,6 +43,13 @@ HELD = (
     *(*_PYTHON, ".pom", "/PKG-INFO", "/.corepack", "/.cargo-ok", "/.cargo-checksum.json"),
     *("/modules.txt", "/info", *(f"/{it}" for it in _NOTES)),
 )
+# Beside package.json, the files that tell a folder's release, as in _table.h. Writing over one
+# does not change the folder's own date.
+TOLD_BY = {
+    "pypi": ("PKG-INFO",),
+    "cargo": ("Cargo.toml", ".cargo-checksum.json"),
+    "golang": ("modules.txt",),
+}
 # The ends of paths that `unpacked_in` passes over, in a version's folder of each one's cache.
 BESIDE_GOS_FILES: tuple[str, ...] = ".lock", ".tmp", ".partial", ".info", "/list"
 BESIDE_MAVENS_FILES: tuple[str, ...] = (
@@ -73,6 +80,17 @@ def ecosystems_in(folder: str, names: Collection[str]) -> list[str]:
     if "info" in names and os.path.exists(f"{folder}/info/{_CONDA}"):
         found.append("conda")
     return found
+
+
+def may_lead_to_packages(names: Collection[str]) -> bool:
+    """For a folder whose path is not known: whether it or a folder in it may hold any."""
+    return bool(ecosystems_in("", names)) or any(
+        it in (MODULES, _PLUGINS, ".fingerprint", *_STORES)
+        or "@" in it
+        or it.endswith(".pyc")
+        or (it == "bin" and "lib" in names)
+        for it in names
+    )
 
 
 def is_in_modules(folder: str) -> bool:

@@ -45,7 +45,7 @@ class _Writer:
     def __init__(self, kind: str, pid: int, words: list[str], tell: Tell) -> None:
         self.tell = tell
         self.kind, self.pid, self.since = kind, pid, time.clock_gettime_ns(FILE_CLOCK)
-        self.began, cwd = _start_of(pid), os.readlink(f"/proc/{pid}/cwd")
+        self.began, cwd = start_of(pid), os.readlink(f"/proc/{pid}/cwd")
         named = (part for it in words[1:] for part in (it, it.partition("=")[2], it[2:]))
         self.folders = [cwd, *(os.path.join(cwd, it) for it in named if it and "://" not in it)]
         self.places = {os.path.realpath(f"/proc/{pid}/fd/1")}
@@ -96,7 +96,7 @@ class Outputs:
             return
         with self._settling:
             for writer in [*self._writers.values()]:
-                has_ended = _start_of(writer.pid) != writer.began
+                has_ended = start_of(writer.pid) != writer.began
                 is_due = has_ended or (with_running_builds and writer.kind == BUILD)
                 try:
                     if is_due and (files := writer.files()):
@@ -156,7 +156,7 @@ def _plain_name(program: str) -> str:
     return program.rpartition("/")[2].partition(".")[0].rstrip("0123456789")
 
 
-def _start_of(pid: int) -> bytes:
+def start_of(pid: int) -> bytes:
     """Empty once it has ended."""
     try:
         with open(f"/proc/{pid}/stat", "rb") as file:

@@ -28,6 +28,7 @@ from keelmirror.gate.kernel import (
     START,
     libc,
 )
+from keelmirror.gate.marks import TOLD_BY
 from keelmirror.gate.preloading import LIBRARY, LIST
 
 TYPE_CHECKING = False
@@ -36,6 +37,7 @@ if TYPE_CHECKING:
 
 FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED = range(9)  # questions
 AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY, LEVEL, EXPIRED, CONFINING = range(9, 16)
+DEEP_READ, DEEP_MAKE, DEEP_MOVE = range(16, 19)  # with a name, and the descriptor that it starts at
 NO, YES, THIS_ONCE, AGAIN, QUIET = range(5)  # answers
 CALL, MAGIC, HEAD = struct.Struct("Iiiii"), struct.Struct("II24s"), 512
 MAGICS, NEVER = 16, 2**63 - 1
@@ -49,10 +51,12 @@ _IN_ROOT = struct.pack("QQQ", _PLACE, 0, 0x10)
 _OWN = {b"/proc/self/": b"", b"/proc/thread-self/": b"", b"/dev/fd/": b"fd"}
 _GO_STARTS, _KILL = b"/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", 9
 _SUPPLIED = LIST.encode(), LIBRARY.encode()
-_UNSEEN = errno.EPERM, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EOVERFLOW
+_UNSEEN = errno.EPERM, errno.EMFILE, errno.ENFILE, errno.ENOMEM
 _TRUSTED_NS, _SETTLED_NS, _SLOTS = 10_000_000, 20_000_000, 1 << 15
 
-_known: dict[bytes, tuple[int, int, int, int]] = {}  # the age, the stamp, until when, the answer
+_DESCRIPTIONS = [it.encode() for each in TOLD_BY.values() for it in each]
+
+_known: dict[bytes, tuple[int, int, int]] = {}  # clean folders: the state, the stamp, and when
 _age = _received = 0
 _receivers: list[None] = []  # one for each thread that waits for a call
 _magics: list[tuple[int, bytes]] = []
@@ -205,9 +209,9 @@ class _Gate:
     def _answer_for(self, pid: int, kind: int, folder: int, name: bytes) -> int:
         fd = -1
         try:
-            fd, last = _reach_or_folder(pid, folder, name, kind >= MAKE)
+            fd, last = reach_or_folder(pid, folder, name, kind >= MAKE)
             status = os.fstat(fd)
-            path = _path_of(pid, fd, status, last or b"")
+            path = path_of(pid, fd, status, last or b"")
             if kind >= MAKE:
                 if kind != MAKE or not os.access(path, os.F_OK):
                     self._ask(MOVING if kind == MOVE_FROM else MADE, pid, path, -1)
@@ -219,13 +223,17 @@ class _Gate:
             answer = self._file_answer(pid, path, fd if last is None else -1)
             return self._ask(STARTED, pid, path, -1) if kind == START and answer != NO else answer
         except OSError as error:
+            if error.errno == errno.EOVERFLOW and kind != MOVE_FROM:
+                question = {MAKE: DEEP_MAKE, MOVE: DEEP_MOVE}.get(kind, DEEP_READ)
+                return self._ask(question, pid, name, folder)
             return self._ask(UNSEEN, pid, b"", error.errno) if error.errno in _UNSEEN else YES
         finally:
             if fd >= 0:
                 os.close(fd)
 
     def _file_answer(self, pid: int, path: bytes, place: int) -> int:
-        answer = self._folder_answer(pid, os.path.dirname(path))
+        written = 0 if place < 0 else os.fstat(place).st_ctime_ns
+        answer = self._folder_answer(pid, os.path.dirname(path), written)
         if answer == THIS_ONCE:
             return YES
         if answer == NO and self._ask(OPEN, pid, path, -1) == NO:
@@ -241,33 +249,42 @@ class _Gate:
         finally:
             os.close(fd)
 
-    def _folder_answer(self, pid: int, folder: bytes) -> int:
-        known, age, now = _known, _age, time.monotonic_ns()
-        its_age, its_stamp, until, answer = known.get(folder, (-1, 0, 0, NO))
-        if its_age == age and now < until:
-            return answer
-        if not (stamp := _stamp_of(folder)) or stamp != its_stamp:
-            answer = self._ask(FOLDER, pid, folder, -1)
+    def _folder_answer(self, pid: int, folder: bytes, written: int = 0) -> int:
+        known, now = _known, time.time_ns()
+        state = hash((_age, *_dates(_with_all_above(folder), b"package.json")))
+        its_state, its_stamp, looked = known.get(folder, (-1, 0, 0))
+        if its_state == state and written + _SETTLED_NS <= looked <= now < looked + _TRUSTED_NS:
+            return YES
+        stamp = _stamp_of(folder)
+        answer = YES if stamp and stamp == its_stamp else self._ask(FOLDER, pid, folder, -1)
         if answer == YES:
             if len(known) >= _SLOTS:
                 known.clear()
-            known[folder] = age, stamp, now + _TRUSTED_NS, answer
+            known[folder] = state, stamp, now
         return answer
 
 
+def _with_all_above(folder: bytes) -> list[bytes]:
+    names = folder.rstrip(b"/").split(b"/")
+    return [b"/".join((*names[: depth + 1], b"")) for depth in range(len(names))]
+
+
+def _dates(folders: list[bytes], *names: bytes) -> list[tuple[int, int, int]]:
+    """With the inode and the device, for those that are there."""
+    paths = (it + name for it in folders for name in names)
+    try:
+        found = [os.stat(it) for it in paths if os.access(it, os.F_OK)]
+    except OSError:
+        return [(time.time_ns(), 0, 0)]
+    return [(it.st_ctime_ns, it.st_ino, it.st_dev) for it in found]
+
+
 def _stamp_of(folder: bytes) -> int:
-    stamp, settled = 1, time.time_ns() - _SETTLED_NS
-    while True:
-        try:
-            status = os.stat(folder)
-        except OSError:
-            return 0
-        if status.st_ctime_ns > settled:
-            return 0
-        stamp = hash((stamp, status.st_dev, status.st_ino, status.st_ctime_ns))
-        if folder == b"/":
-            return stamp
-        folder = os.path.dirname(folder)
+    settled, folders = time.time_ns() - _SETTLED_NS, _with_all_above(folder)
+    if len(dates := _dates(folders, b"")) < len(folders):
+        return 0
+    dates += _dates(folders, b"package.json", *_DESCRIPTIONS)
+    return hash((*dates,)) if max(dates)[0] <= settled else 0
 
 
 def peek(pid: int, address: int, size: int) -> bytes:
@@ -315,7 +332,7 @@ def _reach(pid: int, folder: int, name: bytes) -> int:
         os.close(start)
 
 
-def _reach_or_folder(
+def reach_or_folder(
     pid: int, folder: int, name: bytes, as_missing: bool
 ) -> tuple[int, bytes | None]:
     """For a missing one, the descriptor is its folder's, and comes with the name in that."""
@@ -328,7 +345,7 @@ def _reach_or_folder(
     return _reach(pid, folder, above or slash or b"."), last
 
 
-def _path_of(pid: int, fd: int, status: os.stat_result, last: bytes) -> bytes:
+def path_of(pid: int, fd: int, status: os.stat_result, last: bytes) -> bytes:
     try:
         real = os.readlink(b"/proc/self/fd/%d" % fd)
     except OSError as error:

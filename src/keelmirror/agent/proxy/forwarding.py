@@ -160,9 +160,10 @@ async def _relay(near: Stream, far: Stream, request: bytes | None, require: Requ
             status = head.split()[1]
             if status == b"101" or not status.startswith(b"1"):
                 switched.set_result(status == b"101")
-            near[1].write(head if status.startswith(b"1") else _as_last(head))
             if require and status == b"200" and request.startswith(b"GET "):
-                await copy_judged(head, far[0], near[1], require)
+                await copy_judged(_as_last(head), far[0], near[1], require)
+            else:
+                near[1].write(head if status.startswith(b"1") else _as_last(head))
         await _copy(far[0], near[1])
     finally:
         sending.cancel()

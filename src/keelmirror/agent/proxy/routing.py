@@ -85,7 +85,8 @@ async def _from_catalog(request: web.Request, own: bool) -> web.StreamResponse:
     raise unsafe(
         f"{origin_of(request)}{request.path}",
         "it is not a file of the catalog, so nothing says whether it is revoked",
-        "publish it with `keel publish`, or depend on a git URL or a local path",
+        "publish it with `keel publish` and depend on it by name, or download it and install that"
+        " file under `keel run --allow-unknown-files`",
     )
 
 

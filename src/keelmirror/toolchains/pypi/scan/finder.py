@@ -168,6 +168,8 @@ class PyPIFinder(Finder):
         infos = [
             it for it in infos if it.endswith(".dist-info") or holdings.INSTALLED.fullmatch(it)
         ]
+        if name == ".pdm-build":  # pdm-backend leaves a project's own metadata, with no RECORD
+            infos = [it for it in infos if not _is_left_by_build(path / it)]
         if infos:
             return InstallFolder(partial(_site, names=infos), _recorded_names(path, infos))
         is_standard_library = name.startswith(("python", "pypy")) and "os.py" in entries
@@ -200,6 +202,14 @@ class PyPIFinder(Finder):
         """A build may add a local label, and a wheel may have one in its file's name alone."""
         public = {PyPI().release_id(it.partition("+")[0]) for it in (listed, installed)}
         return len(public) == 1 and not ("+" in listed and "+" in installed)
+
+
+def _is_left_by_build(info: Path) -> bool:
+    with suppress(*READ_ERRORS, KeelError):
+        own = _declared("pyproject.toml", read_bytes(info.parent / "../pyproject.toml").decode())
+        names = {it.release.project for it in holdings.installed(info) if it.release}
+        return names == {own.project} and not (info / "RECORD").exists()
+    return False
 
 
 def _may_be_renamed(stated: frozenset[str], named: frozenset[str]) -> bool:
