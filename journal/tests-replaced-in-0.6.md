@@ -79,18 +79,7 @@ See [the entry](one-policy-for-choosing.md). Both are in tests/client/test_slow_
 
 `test_a_listener_finds_its_way_past_many_frozen_mirrors` waited 60 s for an agent's second stream, which now begins after 60 s, and so failed by chance. Its agent now starts with both. What it asserts, and its limits, are the same.
 
-## Only 0.5.0 runs beside this release
-
-See [the entry](finishing-an-upgrade.md). The stored data of every release is still tested.
-
-| Test, in tests/migration | What has changed |
-|---|---|
-| test_rolling.py, test_old_leader.py, test_new_intake.py, test_moved_replica.py, test_operating.py, test_too_old.py, test_under_load.py | The release that runs beside this one is 0.5.0. Those that expect format 6 run `finish-upgrade`. A new leader among old replicas now leads, where it gave way. A command of 0.5.0 that has waited exits 4, as it does under its own leader |
-| The mixed clusters of test_format_4.py | Removed, since 666948e4 no longer runs beside this release. test_finishing.py has the election, for 0.5.0 |
-| The known bug image-look-at-tag-loses-pulled-image | Now in tests/images/test_first_pulls.py, with named platforms, and with the check that no other is fetched |
-| test_epochs.py, the cluster that 0.4.0 has restored | Its nodes are upgraded together, so no new mirror waits for a leader of 0.4.0 |
-
-## Deep folders, and archives at a plain address
+## Deep folders, archives at a plain address, and a hung shared cache
 
 Nobody else has checked these yet.
 
@@ -98,3 +87,4 @@ Nobody else has checked these yet.
 |---|---|
 | `test_a_file_whose_path_is_too_long_to_judge_is_refused_with_the_reason` in tests/gate/test_loop.py | It asserted [the bug](bugs/run-very-deep-folder-is-denied.md). It now also makes a `node_modules` there, and expects the same refusal |
 | The two tests of `run-documented-refusals` in tests/known_bugs/test_run.py | Removed. Those in test_valid_work.py have the same two installs |
+| The test of `shared-hung-folder-stalls-agent` in tests/known_bugs | It makes room, since erasing is fixed. That is now in tests/client/test_slow_shared_folder.py |

@@ -10,7 +10,7 @@ import pytest
 
 from keelmirror.client.sharing import shared_cache
 from keelmirror.client.sharing.shared_folder import INNER, SharedFolder
-from keelmirror.client.transfer.cache import HeldFile
+from keelmirror.client.transfer.cache import Cache, HeldFile
 from keelmirror.client.transfer.downloads import Downloads
 
 CALLS = "__enter__", "read", "lock", "adding", "count"
@@ -85,6 +85,17 @@ async def test_a_large_file_holds_up_no_other_request(cache, tmp_path, monkeypat
     async with cache.sharing(job):
         pass
     assert stored(tmp_path) == {FILES[0].digest: b"one"}
+
+
+async def test_erasing_holds_up_no_other_request(cache, tmp_path, monkeypatch, caplog):
+    await cache.obtain(FILES, Kept(), fetch)
+    needs_a_turn(monkeypatch, "__enter__")
+    (own := Cache(tmp_path / "home", 1 << 20)).shared = cache
+    own.erase([FILES[0].digest])  # as a refusal does
+    assert FILES[0].digest in stored(tmp_path) and not caplog.text
+    await asyncio.to_thread(cache.finish_erasing)
+    own.close()
+    assert stored(tmp_path).keys() == {it.digest for it in FILES[1:]}
 
 
 async def test_bytes_beyond_the_bound_are_written_before_more_come(cache, tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ from tests.support.known_bugs import expect_fixed
 
 
 @pytest.mark.known_bug("shared-hung-folder-stalls-agent")
-async def test_erasing_from_a_hung_shared_cache_holds_up_no_other_request(tmp_path, monkeypatch):
+async def test_making_room_in_a_hung_shared_cache_holds_up_no_other_request(tmp_path, monkeypatch):
     loop, turned, enter = asyncio.get_running_loop(), threading.Event(), SharedFolder.__enter__
 
     def hang(folder):
@@ -22,9 +22,10 @@ async def test_erasing_from_a_hung_shared_cache_holds_up_no_other_request(tmp_pa
         return enter(folder)
 
     monkeypatch.setattr(SharedFolder, "__enter__", hang)
-    is_erased = SharedCache(tmp_path, 1 << 20, 6).erase([bytes(32)])  # as a refusal does
+    SharedCache(tmp_path, 1 << 20, 6).make_room(1)  # as a large download does on a full disk
+    had_a_turn = turned.is_set()
     await asyncio.to_thread(turned.wait, 120)
-    expect_fixed(is_erased, "the folder was given up before the event loop had another turn")
+    expect_fixed(had_a_turn, "the folder was given up before the event loop had another turn")
 
 
 @pytest.mark.known_bug("mirror-cut-off-lacks-bytes")

@@ -10,7 +10,7 @@ import os
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack, asynccontextmanager, closing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -51,6 +51,7 @@ class SharedCache:
         self._path, self._size, self._stall = path, size, timeout * STALL_SHARE
         self._alone_until, self._has_warned = 0.0, False
         self._overdue = set[Future[Any]]()
+        self._eraser, self._last_erasure = ThreadPoolExecutor(1), list[Future[bool]]()
         self._followed, self._followed_at = (
             0,
             0.0,
@@ -90,8 +91,17 @@ class SharedCache:
                 folder = worker
             yield folder
 
+    def erase_soon(self, revoked: Sequence[bytes]) -> None:
+        """No refusal waits for this, since the folder supplies no verdict."""
+        if revoked:
+            with suppress(RuntimeError):  # it is out of threads, or the process is ending
+                self._last_erasure = [self._eraser.submit(self.erase, [*revoked])]
+
+    def finish_erasing(self) -> None:
+        wait(self._last_erasure)
+
     def erase(self, revoked: Sequence[bytes]) -> bool:
-        """False if the folder could not be used."""
+        """It blocks. False if the folder could not be used."""
         if not revoked:
             return True
         with self._opened() as folder:

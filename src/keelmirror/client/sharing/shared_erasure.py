@@ -50,7 +50,7 @@ async def keep_erasing(client: Listener, shared: "SharedCache", period: float) -
                 if found:
                     refusals = await client.verdicts([Target(digest=it) for it in found])
                     revoked = [found[no.position] for no in refusals if no.state == "revoked"]
-                if found is None or not shared.erase(revoked):
+                if found is None or not await asyncio.to_thread(shared.erase, revoked):
                     doubts.add(b"")  # so the next beat brings a look at all
             except KeelError as error:  # the next beat brings another try
                 doubts.update(due)

@@ -58,7 +58,8 @@ def _reserved(spool: Spool) -> Spool:
 
 
 class SharedSpace(Protocol):
-    def erase(self, revoked: Sequence[bytes]) -> bool: ...
+    def erase_soon(self, revoked: Sequence[bytes]) -> None: ...
+    def finish_erasing(self) -> None: ...
     def make_room(self, size: int) -> None: ...
 
 
@@ -84,6 +85,8 @@ class Cache:
     def close(self) -> None:
         self._touch()
         self.erase(())
+        if self.shared:
+            self.shared.finish_erasing()
         if self._to_erase:
             logging.warning("keel: revoked files could not be erased from %s", self.store.folder)
         self.store.close()
@@ -164,7 +167,7 @@ class Cache:
     def erase(self, revoked: Sequence[bytes]) -> None:
         """What cannot be erased now is tried again with each later call, and at the close."""
         if self.shared:
-            self.shared.erase(revoked)
+            self.shared.erase_soon(revoked)
         self.ahead.take(revoked)
         self._to_erase.update(revoked)
         with suppress(DiskTrouble):
