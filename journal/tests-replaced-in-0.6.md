@@ -79,6 +79,17 @@ See [the entry](one-policy-for-choosing.md). Both are in tests/client/test_slow_
 
 `test_a_listener_finds_its_way_past_many_frozen_mirrors` waited 60 s for an agent's second stream, which now begins after 60 s, and so failed by chance. Its agent now starts with both. What it asserts, and its limits, are the same.
 
+## Only 0.5.0 runs beside this release
+
+See [the entry](finishing-an-upgrade.md). The stored data of every release is still tested.
+
+| Test, in tests/migration | What has changed |
+|---|---|
+| test_rolling.py, test_old_leader.py, test_new_intake.py, test_moved_replica.py, test_operating.py, test_too_old.py, test_under_load.py | The release that runs beside this one is 0.5.0. Those that expect format 6 run `finish-upgrade`. A new leader among old replicas now leads, where it gave way. A command of 0.5.0 that has waited exits 4, as it does under its own leader |
+| The mixed clusters of test_format_4.py | Removed, since 666948e4 no longer runs beside this release. test_finishing.py has the election, for 0.5.0 |
+| The known bug image-look-at-tag-loses-pulled-image | Now in tests/images/test_first_pulls.py, with named platforms, and with the check that no other is fetched |
+| test_epochs.py, the cluster that 0.4.0 has restored | Its nodes are upgraded together, so no new mirror waits for a leader of 0.4.0 |
+
 ## Deep folders, archives at a plain address, and a hung shared cache
 
 Nobody else has checked these yet.
