@@ -63,3 +63,11 @@ def test_a_tag_that_moves_while_the_form_is_open_takes_no_hold_along(agent, repo
     with pytest.raises(HTTPError) as refused:  # as a page of an earlier release sends it
         hold(agent, tag, seen)
     assert "has moved" in refused.value.read().decode() and repository.has_whole(fix)
+
+
+def test_a_repository_shows_its_images_by_their_tags(agent, repository, page):
+    untagged, tagged = repository.push(image()), repository.push(image(), "v1")
+    as_admin(agent.cluster, page, view=f"#target={repository}")
+    expect(rows := page.locator("#files td:first-child b")).to_have_text(["v1", untagged.digest])
+    page.get_by_role("button", name="With layers").click()
+    expect(rows).to_have_count(len({it.digest for it in untagged.everything + tagged.everything}))

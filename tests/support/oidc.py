@@ -24,8 +24,10 @@ class IdentityProvider:
     def __init__(self, folder, redirects=()):
         self._file, (self._port,) = folder / "provider.json", free_ports(1)
         self.issuer, self.accounts, self._process = f"http://127.0.0.1:{self._port}", {}, None
+        is_on_web = any(it.startswith("https:") for it in redirects)  # which no native one may be
         self._clients = [
             PUBLIC
+            | ({"application_type": "web"} if is_on_web else {})
             | {"client_id": name, "grant_types": ["authorization_code", DEVICE_GRANT]}
             | {"redirect_uris": ["http://127.0.0.1/callback", *redirects]}
             for name in ("keel", "another")

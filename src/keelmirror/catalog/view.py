@@ -217,9 +217,10 @@ class View:
         leaves = self.leaves(settings_prefix(group))
         return {it.name: it.value for _, it in leaves if type(it) is Setting and it.group == group}
 
-    def projects(self, start: str = "") -> Iterator[str]:
+    def projects(self, start: str = "", after: str = "") -> Iterator[str]:
         """Each `ecosystem/project` that starts so, in order."""
-        rows = self._range(self._tables.names, start.encode())
+        first = max(start.encode(), after.encode() + b"\0" * bool(after))[:511]  # LMDB's limit
+        rows = self._range(self._tables.names, start.encode(), first)
         return (name.decode(errors="replace") for name, _ in rows)
 
     def acts(self, action: str = "", before: bytes = b"") -> Iterator[Row]:

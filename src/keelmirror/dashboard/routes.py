@@ -8,7 +8,6 @@ import re
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
-from importlib.resources import files
 from typing import Any, TypeVar
 
 import msgspec
@@ -17,6 +16,7 @@ from aiohttp import web
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.view import View
 from keelmirror.dashboard import holds, packages, recent, session
+from keelmirror.dashboard.files import HEADERS, PageFiles
 from keelmirror.dashboard.packages import Fields
 from keelmirror.dashboard.search import search
 from keelmirror.dashboard.shared_reads import SharedReads
@@ -39,19 +39,6 @@ PAGE = "/ui"
 WHO_SECONDS = 20
 REVIEW_SECONDS = 600  # how long the counts of admitted files may lag, while no stop changes
 MAX_QUERY = 500
-TYPES = {"js": "text/javascript", "css": "text/css", "svg": "image/svg+xml"}
-HEADERS = {
-    "Cache-Control": "no-store",
-    "Content-Security-Policy": (
-        "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; "
-        "img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-        "require-trusted-types-for 'script'; trusted-types 'none'"
-    ),
-    "Cross-Origin-Opener-Policy": "same-origin",
-    "Cross-Origin-Resource-Policy": "same-origin",
-    "Referrer-Policy": "no-referrer",
-    "X-Content-Type-Options": "nosniff",
-}
 
 T = TypeVar("T")
 Answer = Callable[[web.Request], Awaitable[object]]
@@ -61,12 +48,10 @@ class Dashboard:
     def __init__(self, server: Server, monitor: Monitor, store: BlobStore) -> None:
         self._server, self._signed_catalog, self._monitor = server, server.signed_catalog, monitor
         self._store, self._reads = store, SharedReads()
-        # Read now, so that an upgrade under a running replica does not mix two releases.
-        folder = files(__package__).joinpath("static")
-        self._files = {it.name: it.read_text("utf-8") for it in folder.iterdir()}
+        self._files = PageFiles()
         for path in ("/", PAGE + "{slash:/?}"):
             server.app.router.add_get(path, self._shell)
-        server.app.router.add_get(PAGE + "/static/{name}", self._static)
+        server.app.router.add_get(PAGE + "/static/{name}", self._files.serve)
         self._route("GET", "nodes", "read", self._nodes, always=True)
         self._route("GET", "stops", "read", self._stops)
         self._route("GET", "stop", "read", self._stop)
@@ -96,14 +81,8 @@ class Dashboard:
 
     async def _shell(self, request: web.Request) -> web.Response:
         """It holds no data, and asks for a token: so it is the body of a 401."""
-        headers, html = HEADERS | {"WWW-Authenticate": "Bearer"}, self._files["index.html"]
+        headers, html = HEADERS | {"WWW-Authenticate": "Bearer"}, self._files.shell
         return web.Response(status=401, text=html, content_type="text/html", headers=headers)
-
-    async def _static(self, request: web.Request) -> web.Response:
-        name = request.match_info["name"]
-        if name not in self._files or not (kind := TYPES.get(name.rpartition(".")[2])):
-            raise web.HTTPNotFound
-        return web.Response(text=self._files[name], content_type=kind, headers=HEADERS)
 
     async def _nodes(self, request: web.Request) -> Fields:
         health = await self._monitor.health()

@@ -24,6 +24,7 @@ from keelmirror.client.freshness import installs
 from keelmirror.errors import KeelError
 from keelmirror.gateway import monitoring
 from keelmirror.gateway.beats import SharedBeats
+from keelmirror.gateway.page.routes import Page
 from keelmirror.gateway.reports import Reports
 from keelmirror.gateway.responses import ResponseCache, key_of
 from keelmirror.gateway.tokens import Reader, Tokens
@@ -142,6 +143,7 @@ def application(
     app = web.Application()
     app.router.add_get("/healthz", health)
     app.router.add_get("/metrics", served_by(scrape))
+    Page(app, served_by, service, admitted)
     app.router.add_route("*", "/{path:(?s:.*)}", served_by(answer))
     app.on_response_prepare.append(record_stream)
     return app

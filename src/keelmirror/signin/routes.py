@@ -33,6 +33,7 @@ BUSY = "this replica cannot sign anyone in just now"
 NO_LEADER = "this replica knows no leader"
 MAX_REQUEST_BYTES = 64 << 10
 WRITE_SECONDS = 15
+OWN_REDIRECTS = "/callback", "/ui"  # of `keel login`, and of a replica's page
 CLOCK_SECONDS = 30  # half of what an identity token's dates may be off
 WAITING = {"authorization_pending": signin.PENDING, "slow_down": signin.SLOW_DOWN}
 
@@ -162,7 +163,13 @@ class SignInRoutes:
         if not needed <= claims.keys():  # a provider may give any of them in UserInfo alone
             access = str(tokens.get("access_token"))
             claims = await provider.user_info(access, claims["sub"]) | claims
-        return rule.grant(claims, time.time())
+        grant = rule.grant(claims, time.time())
+        # A gateway writes its page's script, so it could take the token. The provider has bound
+        # the code to the address, which therefore shows where the person signed in.
+        if isinstance(asked, CodeLogin) and not asked.redirect_uri.endswith(OWN_REDIRECTS):
+            scopes = tuple(it for it in grant.scopes if it in ("read", "publish"))
+            return replace(grant, scopes=scopes, stops=None)
+        return grant
 
     async def _sign_out(self, request: web.Request) -> web.Response:
         if not (token := bearer_token(request)).startswith("keel_"):

@@ -30,6 +30,12 @@ class _Waiting(KeelError):
         self.longer = longer
 
 
+class LoginRefused(Rejected):
+    def __init__(self, error: HttpError) -> None:
+        super().__init__(error.detail)
+        self.status = error.status
+
+
 class LoginClient:
     """It makes up the token, which only has to be granted. Create it inside the event loop."""
 
@@ -61,7 +67,7 @@ class LoginClient:
         from authlib.oauth2.rfc6749.parameters import prepare_grant_uri
         from authlib.oauth2.rfc7636 import create_s256_code_challenge
 
-        provider = await self._ask("GET", signin.LOGIN, None, ProviderInfo)
+        provider = await self.provider()
         state, verifier = secrets.token_urlsafe(), secrets.token_urlsafe(48)
         answers: asyncio.Queue[dict[str, str]] = asyncio.Queue()
 
@@ -100,8 +106,13 @@ class LoginClient:
         if "code" not in answer:
             why = answer.get("error_description") or answer.get("error")
             raise Rejected(f"the provider refuses: {why}")
-        asked = CodeLogin(self._id, answer["code"], verifier, back)
-        return await self._ask("POST", signin.LOGIN, asked, Grant)
+        return await self.redeem(CodeLogin(self._id, answer["code"], verifier, back))
+
+    async def provider(self) -> ProviderInfo:
+        return await self._ask("GET", signin.LOGIN, None, ProviderInfo)
+
+    async def redeem(self, code: CodeLogin) -> Grant:
+        return await self._ask("POST", signin.LOGIN, code, Grant)
 
     async def sign_out(self, majority: int) -> None:
         """One replica's word that it has ended already may come of a wrong clock or of lag."""
@@ -132,7 +143,7 @@ class LoginClient:
                     if len(denying) >= denials:
                         return b""
                 elif isinstance(error, HttpError) and status != 503:
-                    raise Rejected(error.detail) from None
+                    raise LoginRefused(error) from None
             if time.monotonic() > deadline:
                 break
             await asyncio.sleep(RETRY_SECONDS)

@@ -86,9 +86,20 @@ function tally(files) {
   return tallies.get(files);
 }
 
-function filesCard({ target, files, tags }) {
-  if (!files.length) return null;
+const images = new WeakMap();
+
+/** A repository's images without their layers, the tagged ones first. */
+function imagesIn(files, tagsOf) {
+  if (!images.has(files)) images.set(files, files.filter((file) => !isLayer(file)).sort((a, b) => !tagsOf(a) - !tagsOf(b)));
+  return images.get(files);
+}
+
+function filesCard({ target, files: all, tags }) {
+  if (!all.length) return null;
   const tagsOf = (file) => (Object.hasOwn(tags, file.version) ? tags[file.version].join(", ") : "");
+  const layers = target.startsWith("pkg:oci/") && imagesIn(all, tagsOf).length ? all.length - imagesIn(all, tagsOf).length : 0;
+  const files = layers && !address().layers ? imagesIn(all, tagsOf) : all;
+  const showLayers = layers > 0 && button("With layers", () => narrow("layers", address().layers ? "" : "1"), { "aria-pressed": String(files === all) });
   const { versions, byState } = tally(files);
   const only = byState.has(address().state) ? address().state : undefined;
   const [box, listed] = filtered("files", only ? byState.get(only) : files, (file) => `${file.version} ${file.filename} ${file.sha256} ${tagsOf(file)}`);
@@ -96,16 +107,16 @@ function filesCard({ target, files, tags }) {
   const row = (file) => [
     `${file.release} ${file.filename}`,
     [
-      make("a", { href: href({ target: file.release }) }, make("b", file.version)),
-      tagsOf(file) && remark(`tagged ${tagsOf(file)}`), isLayer(file) && remark("a layer or a configuration"),
+      make("a", { href: href({ target: file.release }) }, make("b", tagsOf(file) || file.version)),
+      tagsOf(file) && remark(file.version), isLayer(file) && remark("a layer or a configuration"),
     ],
     [make("code", file.filename), file.reason && remark(make("bdi", file.reason))],
     pill(file.state), file.size ? size(file.size) : "–", make("time", file.published ? iso(file.published).slice(0, 10) : "–"),
   ];
-  const rows = () => files.map((file) => ({ ...file, published: file.published ? iso(file.published) : "" }));
+  const rows = () => all.map((file) => ({ ...file, published: file.published ? iso(file.published) : "" }));
   return card(
     "files", `${count(versions, "version")}, ${count(files.length, "file")}`, exportButton(readable(target), COLUMNS, rows),
-    make("div.choices", byState.size > 1 && [choice(undefined, files.length), STATES.filter((it) => byState.has(it)).map((it) => choice(it, byState.get(it).length))], box),
+    make("div.choices", byState.size > 1 && [choice(undefined, files.length), STATES.filter((it) => byState.has(it)).map((it) => choice(it, byState.get(it).length))], showLayers, box),
     paged("files", listed, 50, (shown) => table(["Version", "File", "State", "Size", "Published"], shown.map(row))),
   );
 }

@@ -8,13 +8,17 @@ const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2,
 const base64url = (bytes) => btoa(String.fromCharCode(...bytes)).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 const secret = () => base64url(crypto.getRandomValues(new Uint8Array(32)));
 const sha256 = async (text) => new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text)));
-const redirectUri = () => `${location.origin}/ui`;
+const HOME = document.documentElement.dataset.home ?? "/ui";
+const redirectUri = () => location.origin + HOME;
 
-/** As `token_id` in trust/tokens.py. */
-async function tokenId(token) {
-  const auditing = `keela_${hex(await sha256(`audit:${token}`))}`;
-  return hex(await sha256(`keelr_${hex(await sha256(`read:${auditing}`))}`));
+/** As `reading_token` in trust/tokens.py. */
+export async function readingToken(token) {
+  if (token.startsWith("keelr_")) return token;
+  const auditing = token.startsWith("keela_") ? token : `keela_${hex(await sha256(`audit:${token}`))}`;
+  return `keelr_${hex(await sha256(`read:${auditing}`))}`;
 }
+
+const tokenId = async (token) => hex(await sha256(await readingToken(token)));
 
 async function answerOf(options) {
   const response = await fetch(LOGIN, options);
@@ -48,7 +52,7 @@ export async function backFromProvider() {
   if (!answer.has("state")) return undefined;
   const begun = JSON.parse(sessionStorage.getItem("signing-in"));
   sessionStorage.removeItem("signing-in");
-  history.replaceState(null, "", `/ui${begun?.view ?? ""}`);
+  history.replaceState(null, "", HOME + (begun?.view ?? ""));
   if (answer.get("state") !== begun?.state) throw new Error("That sign-in was not begun in this tab.");
   if (!answer.has("code")) throw new Error(`The provider refuses: ${answer.get("error_description") ?? answer.get("error")}`);
   const asked = {
@@ -58,14 +62,17 @@ export async function backFromProvider() {
     code_verifier: begun.verifier,
     redirect_uri: redirectUri(),
   };
-  await answerOf({ method: "POST", body: JSON.stringify(asked) });
+  sessionStorage.setItem("grant", JSON.stringify(await answerOf({ method: "POST", body: JSON.stringify(asked) })));
   sessionStorage.setItem("granted", begun.token);
   return begun.token;
 }
 
+/** What the token may do and when it ends, unless it was typed in. */
+export const granted = () => JSON.parse(sessionStorage.getItem("grant"));
+
 /** A token that was typed in is not the page's to end. */
 export function endGrantedToken() {
   const token = sessionStorage.getItem("granted");
-  sessionStorage.removeItem("granted");
+  for (const name of ["granted", "grant"]) sessionStorage.removeItem(name);
   if (token) fetch(LOGIN, { method: "DELETE", headers: { Authorization: `Bearer ${token}` }, keepalive: true }).catch(() => {});
 }

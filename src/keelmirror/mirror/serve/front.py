@@ -30,6 +30,7 @@ from keelmirror.mirror.serve.answering import Answerer
 from keelmirror.mirror.serve.freshness import Freshness
 from keelmirror.mirror.serve.pushing import Heads, Pusher
 from keelmirror.mirror.serve.relay import Relay
+from keelmirror.mirror.serve.searching import add_search_route
 from keelmirror.node.audit_log import serve_log
 from keelmirror.node.chores import outlast_exhaustion
 from keelmirror.node.connections import reset
@@ -143,6 +144,7 @@ class Front:
         server.route("POST", MACHINE_NAMES, "audit", namer.serve, always=True)
         add_gateway_routes(server, access_log, freshness.require_version)
         add_tuf_routes(server)
+        add_search_route(server)
         self.installs = InstallRecorder(server, caller, self.has_queue)
         InstallQueryHandler(server, access_log, census, self.installs.database.path)
 

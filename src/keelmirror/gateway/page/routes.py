@@ -1,0 +1,132 @@
+"""The page's files, and the JSON that it asks for."""
+
+from collections.abc import Awaitable, Callable
+from importlib.resources import files
+
+import msgspec
+from aiohttp import web
+
+from keelmirror.agent.registry.requests import SERVICE, token_of, unauthorized
+from keelmirror.agent.server import with_refusals
+from keelmirror.agent.state.service import Service
+from keelmirror.client.freshness import installs
+from keelmirror.client.freshness.link import Until
+from keelmirror.client.selection.jobs import Attempt
+from keelmirror.dashboard.files import HEADERS, PageFiles
+from keelmirror.ecosystems import ECOSYSTEMS
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.errors import KeelError, Refused, UsageError
+from keelmirror.gateway.page.sign_in import SignInRelay
+from keelmirror.gateway.page.text_reader import TextReader
+from keelmirror.gateway.page.versions import ALLOWED, UPSTREAM, Versions
+from keelmirror.gateway.tokens import Reader
+from keelmirror.node.connections import connection_of
+from keelmirror.toolchains.registry.problems import Problem
+from keelmirror.verify.beats import Statement
+from keelmirror.wire.searching import SEARCH, ProjectPage, ProjectQuery
+from keelmirror.wire.signin import LOGIN
+
+PAGE = "/page"
+SEARCH_SECONDS = 15
+
+Admit = Callable[[str], Awaitable[tuple[Statement, Reader]]]
+Answer = Callable[[web.Request, Reader], Awaitable[object]]
+
+
+class Page:
+    """`admit` judges a token as for a download, after a fresh beat."""
+
+    def __init__(self, app: web.Application, service: Service, admit: Admit) -> None:
+        self._service, self._client, self._admit = service, service.client, admit
+        self._texts = TextReader(service.client, service.home)
+        self._files = PageFiles(files(__package__).joinpath("static"))
+        app.router.add_get("/", self._shell)
+        app.router.add_get(PAGE + "/static/{name}", self._files.serve)
+        relay = SignInRelay(service.config, service.client)
+        for method in ("GET", "POST", "DELETE"):
+            app.router.add_route(method, LOGIN, relay.serve)
+        routes = {"me": self._me, "projects": self._projects, "package": self._package}
+        for name, answer in routes.items():
+            app.router.add_get(f"{PAGE}/{name}", self._handler(answer))
+
+    async def _shell(self, request: web.Request) -> web.StreamResponse:
+        """It holds no data, so a browser needs no token for it."""
+
+        async def shell(request: web.Request) -> web.Response:
+            if "text/html" not in request.headers.get("Accept", ""):
+                await self._reader(request)
+            return web.Response(text=self._files.shell, content_type="text/html", headers=HEADERS)
+
+        request[SERVICE] = self._service
+        return await with_refusals(request, shell)
+
+    async def _reader(self, request: web.Request) -> Reader:
+        if not (token := token_of(request)):
+            raise unauthorized("give your token, or open this page in a browser")
+        _, reader = await self._admit(token)
+        connection_of(request).serving()
+        return reader
+
+    def _handler(self, answer: Answer) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
+        async def admitted(request: web.Request) -> web.Response:
+            moment, reader = installs.moment(), await self._reader(request)
+            with installs.part_of(moment), connection_of(request).waiting():
+                body = msgspec.json.encode(await answer(request, reader))
+            return web.Response(body=body, content_type="application/json", headers=HEADERS)
+
+        async def handler(request: web.Request) -> web.StreamResponse:
+            request[SERVICE] = self._service
+            response = await with_refusals(request, admitted)
+            response.headers.pop("WWW-Authenticate", None)  # or the browser asks for a password
+            return response
+
+        return handler
+
+    async def _me(self, request: web.Request, reader: Reader) -> object:
+        return {"name": reader.name, "ecosystems": sorted(ECOSYSTEMS)}
+
+    async def _projects(self, request: web.Request, reader: Reader) -> object:
+        """Mirrors are asked with the reader's own token."""
+        try:
+            query = msgspec.convert(dict(request.query), ProjectQuery, strict=False)
+        except msgspec.ValidationError as error:
+            raise Problem(400, f"that is no search: {error}") from None
+        link, pages = self._client.link, list[ProjectPage]()
+        caller = link.caller.showing(lambda _: reader.token)
+
+        async def ask(attempt: Attempt) -> None:
+            url = attempt.place.url
+            pages.append(
+                await caller.call(url, SEARCH, query, ProjectPage, patience=SEARCH_SECONDS)
+            )
+
+        await (race := link.race(Until(lambda: bool(pages), ask), lambda _: True)).run(rounds=1)
+        if not pages:
+            raise Problem(503, f"no mirror answers the search: {race.trouble()}")
+        rows = [
+            {"target": str(Target(it.ecosystem, it.name)), **msgspec.structs.asdict(it)}
+            for it in pages[0].rows
+        ]
+        return {"rows": rows, "next": pages[0].next}
+
+    async def _package(self, request: web.Request, reader: Reader) -> object:
+        try:
+            if not (target := parse_target(request.query.get("target", ""))).project:
+                raise UsageError("a digest names no package")
+        except UsageError as error:
+            raise Problem(400, str(error)) from None
+        found: dict[str, object] = {"project": str(target.whole), "name": target.project}
+        found["ecosystem"] = target.ecosystem
+        try:
+            versions = await Versions.proved(self._client, target.whole)
+        except Refused as error:
+            return found | {"refusal": error.refusals[0]._asdict()}
+        found |= {"versions": versions.rows, "chosen": (chosen := versions.chosen(target.version))}
+        if chosen and chosen.state in (ALLOWED, UPSTREAM):
+            scheme = request.headers.get("X-Forwarded-Proto", request.scheme)
+            found["command"] = versions.command(chosen.version, f"{scheme}://{request.host}")
+            try:
+                found["texts"] = await self._texts.texts(versions.files(chosen.version))
+            except KeelError as error:
+                found["texts"] = {"unread": str(error)}
+        return found
