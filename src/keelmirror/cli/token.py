@@ -160,7 +160,7 @@ def list_tokens(folder: Path, as_json: bool) -> None:
             )
         if record.unsent or record.replaced_tokens():
             doubts.append("a change is unfinished: `keel admin resume` ends it")
-    live = sorted(in_force(grants.values()), key=lambda it: it.name)
+    live = in_force(grants.values())
     rows = [
         [it.name, ",".join(it.scopes), ",".join(it.prefixes), utc(it.expires) if it.expires else ""]
         for it in live
