@@ -143,7 +143,7 @@ def application(
     app = web.Application()
     app.router.add_get("/healthz", health)
     app.router.add_get("/metrics", served_by(scrape))
-    Page(app, served_by, service, admitted)
+    Page(app, service, served_by, admitted)
     app.router.add_route("*", "/{path:(?s:.*)}", served_by(answer))
     app.on_response_prepare.append(record_stream)
     return app

@@ -5,9 +5,9 @@ from importlib.resources import files
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
-from keelmirror.agent.registry.requests import SERVICE, token_of, unauthorized
-from keelmirror.agent.server import with_refusals
+from keelmirror.agent.registry.requests import token_of, unauthorized
 from keelmirror.agent.state.service import Service
 from keelmirror.client.freshness import installs
 from keelmirror.client.freshness.link import Until
@@ -34,13 +34,19 @@ Answer = Callable[[web.Request, Reader], Awaitable[object]]
 
 
 class Page:
-    """`admit` judges a token as for a download, after a fresh beat."""
+    """`served_by` turns errors into answers, and `admit` judges a token as for a download."""
 
-    def __init__(self, app: web.Application, service: Service, admit: Admit) -> None:
-        self._service, self._client, self._admit = service, service.client, admit
+    def __init__(
+        self,
+        app: web.Application,
+        service: Service,
+        served_by: Callable[[Handler], Handler],
+        admit: Admit,
+    ) -> None:
+        self._client, self._served_by, self._admit = service.client, served_by, admit
         self._texts = TextReader(service.client, service.home)
         self._files = PageFiles(files(__package__).joinpath("static"))
-        app.router.add_get("/", self._shell)
+        app.router.add_get("/", served_by(self._shell))
         app.router.add_get(PAGE + "/static/{name}", self._files.serve)
         relay = SignInRelay(service.config, service.client)
         for method in ("GET", "POST", "DELETE"):
@@ -51,14 +57,9 @@ class Page:
 
     async def _shell(self, request: web.Request) -> web.StreamResponse:
         """It holds no data, so a browser needs no token for it."""
-
-        async def shell(request: web.Request) -> web.Response:
-            if "text/html" not in request.headers.get("Accept", ""):
-                await self._reader(request)
-            return web.Response(text=self._files.shell, content_type="text/html", headers=HEADERS)
-
-        request[SERVICE] = self._service
-        return await with_refusals(request, shell)
+        if "text/html" not in request.headers.get("Accept", ""):
+            await self._reader(request)
+        return web.Response(text=self._files.shell, content_type="text/html", headers=HEADERS)
 
     async def _reader(self, request: web.Request) -> Reader:
         if not (token := token_of(request)):
@@ -67,7 +68,7 @@ class Page:
         connection_of(request).serving()
         return reader
 
-    def _handler(self, answer: Answer) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
+    def _handler(self, answer: Answer) -> Handler:
         async def admitted(request: web.Request) -> web.Response:
             moment, reader = installs.moment(), await self._reader(request)
             with installs.part_of(moment), connection_of(request).waiting():
@@ -75,8 +76,7 @@ class Page:
             return web.Response(body=body, content_type="application/json", headers=HEADERS)
 
         async def handler(request: web.Request) -> web.StreamResponse:
-            request[SERVICE] = self._service
-            response = await with_refusals(request, admitted)
+            response = await self._served_by(admitted)(request)
             response.headers.pop("WWW-Authenticate", None)  # or the browser asks for a password
             return response
 
