@@ -113,7 +113,11 @@ class Company:
             rules.format(issuer=self.provider.issuer) + more
         )
         said = self.cluster.keel("admin", "sign-in", path, "--dir", self.cluster.folder, **options)
-        eventually(lambda: all(it["lag"] == 0 for it in self.cluster.status()["nodes"]))
+        eventually(
+            lambda: all(
+                it["lag"] == 0 or it["role"] == "gateway" for it in self.cluster.status()["nodes"]
+            )
+        )
         return said
 
     def _options(self):
