@@ -1,5 +1,6 @@
 """The bounds on what an install keeps in memory."""
 
+import gzip
 import os
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -62,3 +63,16 @@ def test_huge_tarballs_are_inflated_one_at_a_time():
             second = threads.submit(inflate)
             assert not wait([second], 0.05).done
         second.result()
+
+
+@pytest.mark.parametrize(("archives", "fits"), [(600, True), (4500, False)])
+def test_a_large_plan_leaves_less_room_for_inflating(archives, fits):
+    inflating, entry = backlog.Inflating(archives), Entry("npm", "a", "1", "a.tgz", b"", 2 << 20)
+    stated = backlog.stated_size(gzip.compress(bytes(60 << 20), 1))
+
+    def inflate():
+        with inflating.room_for(entry, stated):
+            pass
+
+    with ThreadPoolExecutor() as threads, inflating.room_for(entry, stated):
+        assert bool(wait([threads.submit(inflate)], 60 if fits else 0.05).done) == fits

@@ -246,6 +246,14 @@ def test_commands_for_python_38_use_nothing_newer():
     assert b"removesuffix" not in Style("pip", "python", "", 8).launcher("tool", "main")
 
 
+def test_a_first_install_leaves_nothing_in_the_temporary_folder(it):
+    it.lock("leaf")
+    (scratch := it.folder / "scratch").mkdir()
+    env = {"TMPDIR": str(scratch), "KEEL_HOME": str(it.folder / "fresh")}
+    it.keel("install", "--no-agent", env=env)
+    eventually(lambda: not [*scratch.iterdir()])
+
+
 def test_the_agent_does_not_install_with_its_own_variables(it):
     (job := it.folder / "job").mkdir()
     it.keel("run", "--", "true", env={"TMPDIR": str(job), "MARK": "the agent's"})

@@ -164,7 +164,7 @@ def test_a_hostile_wheel_is_refused_and_leaves_nothing(store, tmp_path, monkeypa
     data, why = HOSTILE_WHEELS[case]
     assert_refused(store, tmp_path, data, WHEEL, why)
     monkeypatch.setattr("keelmirror.install.store.package.STREAMED_BYTES", 0)
-    monkeypatch.setattr(packed, "STREAMED_BYTES", 0)
+    monkeypatch.setattr(packed, "LARGEST_MEMBER", 0)
     assert_refused(store, tmp_path, data, WHEEL, why)
 
 
@@ -224,6 +224,13 @@ def test_a_wheel_with_zip64_offsets_and_a_file_too_large_for_memory(store, tmp_p
     monkeypatch.setattr("keelmirror.install.store.package.STREAMED_BYTES", 1000)
     assert b"PK\6\6" in data
     assert place(store, add(store, data, WHEEL), tmp_path / "tree") == files
+
+
+def test_a_wheel_with_a_large_program_goes_straight_into_the_tree(store, tmp_path):
+    files = {"program": bytes(40 << 20), "b": b"2"}
+    package = add(store, zipped(*files.items()), WHEEL)
+    assert isinstance(package, packed.PackedPackage) == bool(native.BUILT)
+    assert place(store, package, tmp_path / "tree") == files
 
 
 MEASURING = """

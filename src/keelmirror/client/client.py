@@ -13,7 +13,7 @@ from keelmirror.client.bundles import carriers_of
 from keelmirror.client.delivery import Delivery
 from keelmirror.client.final_check import FinalCheck
 from keelmirror.client.freshness import installs
-from keelmirror.client.freshness.link import Link
+from keelmirror.client.freshness.link import RECENT_MS, Link
 from keelmirror.client.freshness.listening import Listener
 from keelmirror.client.freshness.refusals import is_too_young, unavailable
 from keelmirror.client.head_start import HeadStart
@@ -45,6 +45,7 @@ from keelmirror.verify.verdict import allowed_files
 
 PROMPT_SECONDS = 3.0  # well within what installers wait for an answer
 LEARNING_SECONDS = 1.0
+RENEWAL_MS = 100
 SLOW_SECONDS = 0.5  # for blobs, after which it asks whether a restore has lost some
 
 
@@ -213,6 +214,13 @@ class Client:
         head = await self._fetcher.questions.fresh_head(install, started, deadline)
         await self._link.trusted.sync()
         return head
+
+    async def renew_beat(self) -> None:
+        """Ask for one now, if a verdict that is about to be made would have to."""
+        link = self._link
+        if not link.listening and link.clock.since_boot() - link.heard > RECENT_MS - RENEWAL_MS:
+            with suppress(KeelError):  # the verdict tries again, and then hears of it
+                await link.look_around(link.clock.since_boot(), 0)
 
     def _head_at_hand(self) -> Statement | None:
         """What `refresh` would give, if it would wait for nothing. An agent asks for each file."""

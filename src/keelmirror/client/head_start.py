@@ -50,7 +50,8 @@ class HeadStart:
             self._receiver.result().progress(files, size)
 
     async def select(self, entries: Sequence[Entry]) -> Iterable[Entry]:
-        return await (await asyncio.shield(self._receiver)).select(entries)
+        """A machine that gets a head start has nothing stored, so large files need not wait."""
+        return await self._receiver.result().select(entries) if self._receiver.done() else entries
 
     def take(self, arrivals: Sequence[Arrival]) -> None:
         self._on_files()

@@ -21,7 +21,9 @@ from keelmirror.wire.frames import INLINE_LIMIT
 IN_MEMORY_BYTES = 20 << 20
 FILE_BYTES = 16 << 20  # of one nameless file, which goes once all in it are unpacked
 COPIED_BYTES = 128 << 10  # a smaller archive would keep all that arrived with it in memory
-INFLATED_BYTES, USUAL_RATIO = 64 << 20, 5  # of large tarballs at one time, unless it is only one
+# Of large tarballs at one time, unless it is only one. Each planned archive takes some of that.
+INFLATED_BYTES, LEAST_INFLATED_BYTES, PLANNED_BYTES = 144 << 20, 64 << 20, 20 << 10
+USUAL_RATIO = 4
 
 Contents = Mapping[Entry, Bytes | Path]
 
@@ -83,19 +85,25 @@ class Backlog:
         return lambda: contents
 
 
+def stated_size(tarball: Bytes | Path) -> int:
+    """Once it is inflated, by gzip's last field. 0 unless it is in memory."""
+    return 0 if isinstance(tarball, Path) else int.from_bytes(tarball[-4:], "little")
+
+
 class Inflating:
-    def __init__(self) -> None:
+    def __init__(self, archives: int = 0) -> None:
         self._size, self._changed = 0, Condition()
+        self._most = max(LEAST_INFLATED_BYTES, INFLATED_BYTES - PLANNED_BYTES * archives)
 
     @staticmethod
     def is_large(entry: Entry) -> bool:
         return entry.ecosystem == "npm" and entry.size > INLINE_LIMIT
 
     @contextmanager
-    def room_for(self, entry: Entry) -> Iterator[None]:
-        size = min(USUAL_RATIO * entry.size, INFLATED_BYTES)
+    def room_for(self, entry: Entry, stated: int = 0) -> Iterator[None]:
+        size = min(stated if stated >= entry.size else USUAL_RATIO * entry.size, self._most)
         with self._changed:
-            self._changed.wait_for(lambda: self._size + size <= INFLATED_BYTES)
+            self._changed.wait_for(lambda: self._size + size <= self._most)
             self._size += size
         try:
             yield

@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from pathlib import Path
 
@@ -39,6 +40,8 @@ class Beside:
         self._downloaded = downloaded
         self._coming: dict[Target, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._folders: list[str] = []
+        self._removing = ThreadPoolExecutor(1)
+        self.used: set[Target] = set()
 
     @asynccontextmanager
     async def working_for(self, tree: Tree) -> AsyncIterator[asyncio.Task[None]]:
@@ -58,13 +61,22 @@ class Beside:
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
 
+    async def judge_used(self) -> None:
+        """Once the builds have ended."""
+        if self.used:
+            await self.client.allowed([*self.used])
+
     def close(self) -> None:
+        self._removing.shutdown(cancel_futures=True)
         while self._folders:
             remove(self._folders.pop())
 
     def new_folder(self) -> Path:
         self._folders.append(unfinished(self._store.folder))
         return Path(self._folders[-1])
+
+    def discard(self, folder: Path) -> None:
+        self._removing.submit(remove, str(folder))
 
     async def lay(self, layout: Layout) -> None:
         async def as_dated(entries: Sequence[Entry]) -> list[Entry]:

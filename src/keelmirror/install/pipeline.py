@@ -198,11 +198,13 @@ async def _attempt(
             if all(tree.takes_spares for tree in trees):
                 store.spares, store.spares_go_to = spares, trees[0].staging.scratch
             slow.callback((stager := Stager(trees, store, partial(_redated, client))).close)
+            stager.last_requests.append(client.renew_beat)
             if request.relay and any(tree.layout.builds for tree in trees):
                 from keelmirror.install.beside import Beside
 
                 is_alone = len(trees) == 1 and not instead
                 beside = Beside(client, begun, store, request.relay, stager.progress, is_alone)
+                stager.last_requests.append(beside.judge_used)
                 slow.callback(beside.close)
                 slow.callback(stager.close)  # which may be linking what was built
                 for tree in (it for it in trees if it.layout.builds):

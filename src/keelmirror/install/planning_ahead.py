@@ -84,11 +84,16 @@ def _plan(options: Mapping[str, Any], env: Mapping[str, str], pipe: BinaryIO) ->
             has_said = True
 
     request, locks = request_of(options, os.getcwd(), env, Path(home_of(env))), TreeLocks(env)
+    planned = []
     try:
         for name in request.only or LOCKFILES:
             layouts, _ = plan(request._replace(only=(name,), lock=locks.take, announce=announce))
+            planned += layouts
             archives = (it for layout in layouts for it in layout.archives)
             targets += [it.target for it in archives if not (it.only_judged or it.choose)]
         announce(())
     finally:
         locks.release()
+        pipe.close()
+        for layout in planned:  # one may be making an empty environment, which is kept too
+            layout.close()

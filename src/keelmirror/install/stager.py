@@ -4,7 +4,7 @@ import asyncio
 import math
 import os
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,9 +14,10 @@ from threading import Lock
 
 from keelmirror.client.transfer.downloads import Arrival
 from keelmirror.errors import KeelError
-from keelmirror.install.backlog import Backlog, Contents, Inflating
+from keelmirror.install.backlog import Backlog, Contents, Inflating, stated_size
 from keelmirror.install.staging import Staging
 from keelmirror.install.store import Package, Store
+from keelmirror.install.threads import together
 from keelmirror.install.trees.layout import (
     CannotStay,
     InstallerCommand,
@@ -57,6 +58,8 @@ class Tree:
 class Stager:
     def __init__(self, trees: Sequence[Tree], store: Store, redated: Redated) -> None:
         self._trees, self._store, self._redated = trees, store, redated
+        # Requests that must come last. They are made while the trees are finished.
+        self.last_requests: list[Callable[[], Coroutine[None, None, object]]] = []
         self._archives = [(tree, archive) for tree in trees for archive in tree.archives]
         self.targets = [archive.target for _, archive in self._archives]
         self._by_project: dict[str, list[int]] = defaultdict(list)  # of those to lay
@@ -66,7 +69,7 @@ class Stager:
         self._known: dict[tuple[str, str, str], list[int]] = {}
         self._cores = cores = min(len(os.sched_getaffinity(0)), MOST_CORES)
         self._threads = ThreadPoolExecutor(cores + 2)  # some only wait
-        self._for_large, self._inflating = ThreadPoolExecutor(cores), Inflating()
+        self._for_large, self._inflating = ThreadPoolExecutor(cores), Inflating(len(self.targets))
         self._jobs: list[Future[None]] = []
         self._waiting: PriorityQueue[tuple[float, int, Callable[[], None]]] = PriorityQueue()
         self._numbers, self._turn = count(), Lock()
@@ -107,7 +110,7 @@ class Stager:
         contents = dict(arrivals)
         for part in _parts([*contents], UNPACKED_BYTES):
             if kept := self._backlog.keep(these := {it: contents[it] for it in part}):
-                self._queue(part[0], kept)
+                self._queue(part[0], kept, stated_size(these[part[0]]))
             else:
                 self._submit(math.inf, partial(self._put_aside, part[0], these))
 
@@ -133,15 +136,20 @@ class Stager:
         for tree in self._trees:
             if tree.building and not tree.instead:
                 await tree.building
-                await asyncio.wrap_future(self._threads.submit(self._lay_built, tree))
-        await asyncio.wrap_future(self._threads.submit(self._finish, young))
+
+        async def finish() -> None:
+            await asyncio.wrap_future(self._threads.submit(self._finish, young))
+
+        await together([*(it() for it in self.last_requests), finish()])
 
     def erase(self, digests: Sequence[bytes]) -> None:
         self._store.to_erase += digests
 
-    def _submit(self, urgency: float, work: Callable[[], None], first: Entry | None = None) -> None:
+    def _submit(
+        self, urgency: float, work: Callable[[], None], first: Entry | None = None, size: int = 0
+    ) -> None:
         def in_room(entry: Entry) -> None:
-            with self._inflating.room_for(entry):
+            with self._inflating.room_for(entry, size):
                 work()
 
         if first and self._inflating.is_large(first):
@@ -150,8 +158,9 @@ class Stager:
         self._waiting.put((-urgency, next(self._numbers), work))
         self._jobs.append(self._threads.submit(lambda: self._waiting.get_nowait()[2]()))
 
-    def _queue(self, first: Entry, contents: Callable[[], Contents]) -> None:
-        self._submit(first.size, lambda: self._unpack(contents()), first)
+    def _queue(self, first: Entry, contents: Callable[[], Contents], size: int = 0) -> None:
+        """With the size of the first once it is inflated, if that is known."""
+        self._submit(first.size, lambda: self._unpack(contents()), first, size)
 
     # The rest runs in the threads.
 
@@ -236,12 +245,11 @@ class Stager:
                 except Unsupported as unsupported:
                     tree.instead = unsupported.commands
 
-    def _lay_built(self, tree: Tree) -> None:
-        tree.layout.lay_built(tree.staging)
-        self._store.link(tree.staging.take_links())
-
     def _finish(self, young: Sequence[tuple[Tree, Entry]]) -> None:
         for tree in self._trees:
+            if tree.building and not tree.instead:
+                tree.layout.lay_built(tree.staging)
+                self._store.link(tree.staging.take_links())
             if not tree.instead:
                 if len(tree.added) != sum(not it.only_judged for it in tree.archives):
                     raise KeelError("the catalog changed during the install: try again")

@@ -1,7 +1,7 @@
-"""Work that an install's event loop leaves to a thread."""
+"""Work that an install leaves to a thread or to other tasks, and always sees to its end."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine, Iterable
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -15,3 +15,14 @@ async def in_thread(work: Callable[..., T], *arguments: object) -> T:
     except asyncio.CancelledError:
         await asyncio.wait([future])
         raise
+
+
+async def together(work: Iterable[Coroutine[None, None, T]]) -> list[T]:
+    """None is still under way when this returns or raises."""
+    tasks = [*map(asyncio.create_task, work)]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

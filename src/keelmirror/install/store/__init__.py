@@ -12,15 +12,16 @@ import re
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from mmap import PROT_READ, mmap
 from pathlib import Path
+from threading import Semaphore
 from typing import Self, TypeVar
 
 from keelmirror.client.transfer.budget import Unit
 from keelmirror.disk import locked
-from keelmirror.ecosystems.archive_files import pieces_of
+from keelmirror.ecosystems.archive_files import STREAMED_BYTES, pieces_of
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.install.store import files, packed
@@ -47,6 +48,7 @@ IN_USE = "in-use.lock"
 ESTIMATE = "estimate"  # the home's bytes when last measured, and a "+" before each growth since
 BATCH_FILES = 500
 MOST_THREADS = 12  # each has what it inflates in memory
+HUGE_AT_ONCE = 2  # of those, the threads that inflate a file of over STREAMED_BYTES
 # Left free for the client's own state. It is more than all threads' batches of small tarballs.
 RESERVE_BYTES = 8 << 20
 CLOCK_STEP_NS = 2 * 10**9  # the coarsest in which a file system keeps times
@@ -71,6 +73,7 @@ class Store:
         self.to_erase: list[bytes] = []  # on leaving, unless another install is in it then
         self.unpacked: list[Package] = []  # which count towards the estimate on leaving
         self.keeps_reserve = False
+        self._huge_turns = Semaphore(HUGE_AT_ONCE)
         self.stamp_key = b""  # with one, linking adds up the stamps of folders
 
     @property
@@ -257,7 +260,7 @@ class Store:
         except OSError:
             raise StoreChanged from None  # without spares, any lasting trouble gets its name
         try:
-            results = self._in_batches(files.link_files, [placing for _, placing in placings])
+            results = self._in_batches(self._place, [placing for _, placing in placings])
         except OSError as error:
             raise KeelError(
                 f"cannot fill {os.fsdecode(error.filename or 'the tree')}: {error.strerror}"
@@ -279,6 +282,11 @@ class Store:
             if not package.is_sound():
                 raise StoreChanged(package)
         return stamps
+
+    def _place(self, jobs: tuple[files.Placing, ...]) -> list[files.Placed | None]:
+        is_huge = jobs[-1].cost * files.FILE_COST > STREAMED_BYTES  # which ends its batch
+        with self._huge_turns if is_huge else nullcontext():
+            return files.link_files(jobs)
 
     def add_entries(self, entries: list[files.NewEntry]) -> None:
         """Make a tree's own links and commands, on the same threads."""

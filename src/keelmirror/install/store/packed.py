@@ -15,7 +15,7 @@ import msgspec
 from deflate import _deflate
 
 from keelmirror.ecosystems import archive_files
-from keelmirror.ecosystems.archive_files import MAX_IN_MEMORY, STREAMED_BYTES, Content
+from keelmirror.ecosystems.archive_files import MAX_IN_MEMORY, Content
 from keelmirror.ecosystems.pins import open_regular
 from keelmirror.errors import KeelError
 from keelmirror.install.store.files import Placing
@@ -23,7 +23,7 @@ from keelmirror.install.store.package import Package, Part, StoreChanged, Table,
 from keelmirror.native import twinned
 
 SUFFIX = ".tgz"  # for wheels too, so that an agent of 0.5.0 erases and prunes them
-LARGEST_WHEEL = 64 << 20
+LARGEST_WHEEL = LARGEST_MEMBER = 64 << 20  # a member is inflated in memory
 _LIBRARY = os.fsencode(_deflate.__file__)
 # A tarball that inflates to more is unpacked, so that the size of a batch bounds its memory.
 _ALLOWANCE, _RATIO = 1 << 20, 32
@@ -67,7 +67,7 @@ def opened(archives: Sequence[tuple[memoryview, bool, Collection[str]]]) -> list
 
     def job(content: memoryview, is_wheel: bool, hashes: bool) -> tuple[Content, bool, int, bool]:
         if is_wheel:
-            return content if len(content) <= LARGEST_WHEEL else b"", True, STREAMED_BYTES, hashes
+            return content if len(content) <= LARGEST_WHEEL else b"", True, LARGEST_MEMBER, hashes
         size = int.from_bytes(content[-4:], "little")
         most = min(MAX_IN_MEMORY, _ALLOWANCE + _RATIO * len(content))
         return content, False, size * (size <= most and len(content) < MAX_IN_MEMORY // 2), hashes

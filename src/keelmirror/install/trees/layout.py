@@ -271,9 +271,13 @@ class BuildTools(Protocol):
     client: "Client"
     gate: "Relay"
     is_alone: bool  # no other tree is to change, which a project's build might need
+    used: set[Target]  # the builds' requirements. The install is refused if one gets stopped
 
     def new_folder(self) -> Path:
         """A name that is free. The folder goes with the install, or after a kill when pruning."""
+
+    def discard(self, folder: Path) -> None:
+        """One of those, in the background."""
 
     async def lay(self, layout: "Layout") -> None:
         """Its archives, after a verdict on them. One that two layouts need is downloaded once."""

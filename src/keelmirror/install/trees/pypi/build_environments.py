@@ -93,6 +93,7 @@ class BuildEnvironment(Layout):
         self._unchosen: dict[str, Wheel] | None = None  # of those that `fill` has laid
         self._followed: set[tuple[str, str]] = set()  # each project's extras
         self._for_other_pythons: dict[str, set[str]] = defaultdict(set)
+        self.is_first = True  # as far as is known, no earlier build has had these files
         self._bytecode: list[Future[dict[str, bytes]]] = []  # which is yet to be written
         os.makedirs(root / self._site)
         os.mkdir(root / "bin")
@@ -118,7 +119,7 @@ class BuildEnvironment(Layout):
 
     async def fill(self, files: Sequence[Target], requirements: Iterable[str]) -> bool:
         """As `add`, but in one step. False, and of no use, unless that chooses just these files."""
-        self.archives = [*map(LockedArchive, files)]
+        self.archives, self.is_first = [*map(LockedArchive, files)], False
         try:
             await self._beside.lay(self)
             self._unchosen, self._wheels = self._wheels, {}

@@ -11,13 +11,13 @@ import shutil
 import tarfile
 import zipfile
 import zlib
-from collections.abc import Coroutine, Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from hashlib import sha256
 from io import BytesIO
 from itertools import count
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import msgspec
 
@@ -26,8 +26,7 @@ from keelmirror.ecosystems.documents import parse_toml
 from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refused
-from keelmirror.install.store.package import remove
-from keelmirror.install.threads import in_thread
+from keelmirror.install.threads import in_thread, together
 from keelmirror.install.trees.layout import BuildTools, InstallRequest, LockedArchive, StoredPackage
 from keelmirror.install.trees.pypi import build_hooks
 from keelmirror.install.trees.pypi.build_choices import Choices
@@ -47,8 +46,6 @@ from keelmirror.install.trees.pypi.sources import BuildRules, Source, is_catalog
 from keelmirror.install.trees.pypi.unpacking import unpack_wheel
 from keelmirror.toolchains.records import fingerprint, load_record, save_record
 from keelmirror.verify.leaves import Entry
-
-T = TypeVar("T")
 
 _LEGACY, _ITS_REQUIREMENT = "setuptools.build_meta:__legacy__", "setuptools>=40.8.0"
 # What a backend adds for an editable wheel, unless the project has hooks of its own. It is still
@@ -109,19 +106,17 @@ class Builder:
         self._kept_as = f"wheel-{fingerprint(platform).hex()}"
 
     async def build_all(self, sources: Sequence[Source]) -> list[tuple[Source, Built]]:
-        """Raises Refused if a requirement has been stopped meanwhile."""
         if indexes := {it.rstrip("/") for it in self._rules.indexes if not is_catalogs(it)}:
             upstreams = await self._client.upstream.addresses()
             if indexes - {it.url.rstrip("/") for it in upstreams if not it.source}:
                 sources = [it for it in sources if it.own_backend]  # others could get namesakes
         try:
-            results = await _all(map(self._try, sources))
+            results = await together(map(self._try, sources))
         finally:
             self._choices.close()
             await in_thread(self._compiler.close)
         built = [(source, it) for source, it in zip(sources, results, strict=True) if it]
-        if used := {file for _, it in built for file in it.requirements}:
-            await self._client.allowed([*used])
+        self._beside.used.update(file for _, it in built for file in it.requirements)
         return built
 
     async def _try(self, source: Source) -> Built | None:
@@ -147,6 +142,7 @@ class Builder:
         for digest in digests * self._rules.keeps_wheels:
             if built := await self._kept(source, digest):
                 return built
+        self._choices.ask(["setuptools"])  # which builds most sdists
         delivery = await self._client.fetch([sdist.target])
         [[entry]] = delivery.files
         if entry.digest not in digests:
@@ -210,7 +206,7 @@ class Builder:
                 filename = os.path.basename(marshal.loads((out / BUILT).read_bytes()))
                 content = await in_thread((out / filename).read_bytes)
             finally:
-                await in_thread(remove, str(work))
+                self._beside.discard(work)
         if last != latest:
             save_record(path, latest, _BUILDS_KEPT)
         built = await in_thread(self._read, source, filename, content)
@@ -270,7 +266,7 @@ class _Build:
             return await self._in_turn(last.first)
         if last.more:
             steps = self._after(BUILD, last.files, last.more), self._after(ASK, last.first)
-            building, asking = await _all(steps)
+            building, asking = await together(steps)
         else:
             building = asking = await self._after(ASK_BESIDE_BUILD, last.first)
         if self._asked_in(asking) != last.more:
@@ -311,19 +307,9 @@ class _Build:
             env = _variables(await gate.variables(), environment.root)
             return await gate.run(argv, str(self._folder), env)
 
-        if (await _all([build(), *map(judge, environment.folders_of_packages)]))[0]:
+        folders = environment.folders_of_packages if environment.is_first else []
+        if (await together([build(), *map(judge, folders)]))[0]:
             raise NeedsInstaller(f"the build of {self._folder} has failed")
-
-
-async def _all(work: Iterable[Coroutine[None, None, T]]) -> list[T]:
-    """None is still under way when this returns or raises."""
-    tasks = [*map(asyncio.create_task, work)]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def _variables(gated: Mapping[str, str], root: Path) -> dict[str, str]:

@@ -7,8 +7,9 @@ import filecmp
 import os
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from keelmirror.ecosystems import semver
@@ -36,6 +37,7 @@ _GIT_SPEC = re.compile(r"git[+:@]|(github|gitlab|bitbucket):")
 _NAME = re.compile(r"(?:@[^/]++/)?[^/]++")
 _TARBALL = re.compile(r"\.(tgz|tar)", re.IGNORECASE)
 _read_pnpm_lock = file_reader(parse_pnpm_lock, as_node_decodes)
+_Noted = Callable[[], PinCollector]  # since most callers ask about few packages
 
 
 class InstallRecords:
@@ -51,13 +53,13 @@ class InstallRecords:
     def releases_of(self, package: str) -> list[Target]:
         notes, below = self._notes(package)
         name = f"/node_modules/{below}".rpartition("/node_modules/")[2]
-        found = [*notes.releases.get(f"node_modules/{below}", ())]
+        found = notes.releases(f"node_modules/{below}")
         if slot := _SLOT.fullmatch(below):
             stated = slot[2].removeprefix(f"{name.replace('/', '+')}@")
             if version := semver.clean(re.split("[_(+]", stated)[0]):
                 found.append(Target("npm", name, version))
             return found
-        return found + notes.releases.get(name, [])
+        return found + notes.releases(name)
 
     def digests_of(self, package: str, *, only_locked: bool = False) -> list[bytes]:
         """Of the local tarballs from which a package of its name was installed, if they are still
@@ -137,13 +139,20 @@ class _Notes:
         self.copies: dict[str, str] = {}  # each place with its source
         self.sources = set[str]()
         # By place, or by the name of the folder where the installer notes no place.
-        self.releases = defaultdict[str, list[Target]](list)
+        self._noted = defaultdict[str, list[_Noted]](list)
         for read in (self._npm, self._pnpm, self._yarn_1, self._yarn):
             with suppress(*READ_ERRORS):
                 for where, found in read(modules):
-                    self.releases[where] += (it.release for it in found.lock().pins if it.release)
+                    self._noted[where].append(found)
         with suppress(*READ_ERRORS):
             self._bun()
+
+    def releases(self, where: str) -> list[Target]:
+        found = list[Target]()
+        for noted in self._noted.get(where, ()):
+            with suppress(*READ_ERRORS):
+                found += (it.release for it in noted().lock().pins if it.release)
+        return found
 
     def _note_commit(self, place: str, source: str) -> None:
         if _is_commit(source):
@@ -165,7 +174,7 @@ class _Notes:
                 ):
                     self.wanted[place] = named[2]
 
-    def _npm(self, modules: Path) -> Iterator[tuple[str, PinCollector]]:
+    def _npm(self, modules: Path) -> Iterator[tuple[str, _Noted]]:
         for place, entry in settings(modules / ".package-lock.json").get("packages", {}).items():
             name = entry.get("name") or place.rpartition("node_modules/")[2]
             source = entry.get("resolved") or ""
@@ -173,9 +182,9 @@ class _Notes:
                 self.copies[place] = folder[1]
             self._note_commit(place, source)
             self._note_tarball(place, source)
-            yield place, _one(name, str(entry.get("version")), source)
+            yield place, partial(_one, name, str(entry.get("version")), source)
 
-    def _pnpm(self, modules: Path) -> Iterator[tuple[str, PinCollector]]:
+    def _pnpm(self, modules: Path) -> Iterator[tuple[str, _Noted]]:
         for lock in _read_pnpm_lock(modules / ".pnpm/lock.yaml"):
             for key, (name, version, resolution, _) in lock.packages.items():
                 if resolution.get("type") == "directory":
@@ -187,24 +196,23 @@ class _Notes:
                 elif "type" not in resolution:
                     self._note_commit(f"node_modules/{name}", resolution.get("tarball", ""))
                     self._note_tarball(name, resolution.get("tarball", ""))
-                    yield name, _one(name, version, resolution.get("tarball", ""))
+                    yield name, partial(_one, name, version, resolution.get("tarball", ""))
 
-    def _yarn_1(self, modules: Path) -> Iterator[tuple[str, PinCollector]]:
+    def _yarn_1(self, modules: Path) -> Iterator[tuple[str, _Noted]]:
         for key, url in settings(modules / ".yarn-integrity").get("lockfileEntries", {}).items():
             if named := self._request(key):
                 self._note_commit(f"node_modules/{named[1]}", url)
                 self._note_tarball(named[1], url)
-                yield named[1], _one(named[1], "", url)
+                yield named[1], partial(_one, named[1], "", url)
 
-    def _yarn(self, modules: Path) -> Iterator[tuple[str, PinCollector]]:
+    def _yarn(self, modules: Path) -> Iterator[tuple[str, _Noted]]:
         for key, entry in settings(modules / ".yarn-state.yml").items():
             if named := self._request(key):
                 reference = re.sub(r"^virtual:\w+#", "", named[2])
-                add_locator(found := PinCollector(), named[1], reference, "", download=False)
                 for place in map(os.path.normpath, entry.get("locations", ())):
                     self._note_commit(place, reference)
                     self._note_tarball(place, reference)
-                    yield place, found
+                    yield place, partial(_located, named[1], reference)
 
     def _request(self, key: str) -> re.Match[str] | None:
         if (named := NAME_AT.fullmatch(key)) and (folder := _FOLDER.match(named[2])):
@@ -214,6 +222,11 @@ class _Notes:
 
 def _is_commit(source: str) -> bool:
     return bool(_GIT_SPEC.match(source) or GIT.match(source)) and not release_in_url(source)
+
+
+def _located(name: str, reference: str) -> PinCollector:
+    add_locator(found := PinCollector(), name, reference, "", download=False)
+    return found
 
 
 def _one(name: str, version: str, source: str) -> PinCollector:
