@@ -32,7 +32,7 @@ from keelmirror.errors import KeelError
 from tests.support.tools import VENV, js_path
 
 DOWNLOADS = 4  # projects at a time
-WORKERS = 4  # of nginx, and of the mirror
+WORKERS = 4  # of nginx, and as a rule of the mirror
 Results = dict[tuple[str, str], Sequence[Times]]  # by installer and way, round by round
 
 
@@ -42,6 +42,7 @@ class Comparison:
 
     names: Sequence[str]
     cores: set[int]
+    workers: int
     round_trip: float
     mbit: float
     tls: bool
@@ -86,7 +87,7 @@ class Comparison:
         )
         env = {"PATH": js_path(folder / "bin", "pnpm"), "UV_PYTHON": sys.executable}
         (folder / "bin/uv").symlink_to(VENV / "bin/uv")
-        cluster = stack.enter_context(cluster_of(mirrors=1, workers=WORKERS, tls=tls))
+        cluster = stack.enter_context(cluster_of(mirrors=1, workers=self.workers, tls=tls))
         asyncio.run(publish(cluster.admin_config, projects.registry.archives(*self.ecosystems)))
         listen, extra = "reuseport backlog=4096" + " ssl" * tls, ""
         if tls:
@@ -121,6 +122,7 @@ class Comparison:
 )
 @click.option("--download-only", is_flag=True, help="Get the packages for later runs, and end.")
 @click.option("--cores", type=click.IntRange(1), default=4, help="Of the client.")
+@click.option("--workers", type=click.IntRange(1), default=WORKERS, help="Of the mirror.")
 @click.option("--round-trip", type=click.FloatRange(0), default=30, help="In milliseconds.")
 @click.option("--mbit", type=click.FloatRange(0), default=0, help="Of the link, if it is limited.")
 @click.option("--tls", is_flag=True)

@@ -10,6 +10,7 @@ import os
 import sys
 
 _PLANNING_CODE = "keelmirror.install.trees.", "keelmirror.toolchains."
+_BUILDING_CODE = ["keelmirror.install.beside", "keelmirror.install.trees.pypi.building"]
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
     from typing import Any, BinaryIO
 
     from keelmirror.ecosystems.targets import Target
+    from keelmirror.install.trees.layout import Layout
 
 
 class PlanningAhead:
@@ -72,19 +74,19 @@ def _plan(options: Mapping[str, Any], env: Mapping[str, str], pipe: BinaryIO) ->
     from keelmirror.install.planning import plan, request_of
     from keelmirror.install.trees.formats import LOCKFILES
 
-    targets, has_said = list["Target"](), False
+    targets, planned, has_said = list["Target"](), list["Layout"](), False
 
     def announce(more: Iterable[Target]) -> None:
         nonlocal has_said
         if not has_said:
             prefixes = [*dict.fromkeys(it.prefix for it in (*targets, *more))]
             modules = [it for it in sys.modules if it.startswith(_PLANNING_CODE)]
+            modules += _BUILDING_CODE * any(it.builds for it in planned)
             pipe.write(len(said := marshal.dumps((prefixes, modules))).to_bytes(4) + said)
             pipe.flush()
             has_said = True
 
     request, locks = request_of(options, os.getcwd(), env, Path(home_of(env))), TreeLocks(env)
-    planned = []
     try:
         for name in request.only or LOCKFILES:
             layouts, _ = plan(request._replace(only=(name,), lock=locks.take, announce=announce))

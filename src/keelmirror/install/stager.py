@@ -69,7 +69,9 @@ class Stager:
         self._known: dict[tuple[str, str, str], list[int]] = {}
         self._cores = cores = min(len(os.sched_getaffinity(0)), MOST_CORES)
         self._threads = ThreadPoolExecutor(cores + 2)  # some only wait
-        self._for_large, self._inflating = ThreadPoolExecutor(cores), Inflating(len(self.targets))
+        # The largest tarball arrives last, and must not queue behind the others.
+        self._for_large = ThreadPoolExecutor(2 * cores)
+        self._inflating = Inflating(len(self.targets))
         self._jobs: list[Future[None]] = []
         self._waiting: PriorityQueue[tuple[float, int, Callable[[], None]]] = PriorityQueue()
         self._numbers, self._turn = count(), Lock()

@@ -55,7 +55,7 @@ class Choices:
             each = zip(new, found, blobs, strict=True)
             return {name: (leaves, pages[it.digest] if it else b"") for name, leaves, it in each}
 
-        if new := [it for it in names if it not in self._listings]:
+        if new := [it for it in dict.fromkeys(names) if it not in self._listings]:
             self._listings |= dict.fromkeys(new, asyncio.create_task(look_up()))
 
     async def newest(self, name: str, specifiers: str, without: Collection[str]) -> Entry:

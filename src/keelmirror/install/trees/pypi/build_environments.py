@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from threading import Lock
 
@@ -87,6 +88,7 @@ class BuildEnvironment(Layout):
         self._style = Style("uv", self.python, self._site, interpreter.minor)
         self._interpreter, self._choices, self._beside = interpreter, choices, beside
         self._compiler, self._elsewhere = compiler, elsewhere
+        self._loop = asyncio.get_running_loop()
         self._wheels: dict[str, Wheel] = {}
         self._files: dict[str, Target] = {}  # of those
         self._needs: dict[str, list[str]] = {}  # likewise
@@ -185,7 +187,10 @@ class BuildEnvironment(Layout):
             return
         self._wheels[wheel.name], self._files[wheel.name] = wheel, archive.target
         self._bytecode.append(self._compiler.of(wheel))
-        self._needs[wheel.name] = metadata.get("requires-dist", [])
+        self._needs[wheel.name] = needs = metadata.get("requires-dist", [])
+        with suppress(ValueError):  # `add` comes to it too
+            if names := [it.name for it in self._applying(needs, "")] * self.is_first:
+                self._loop.call_soon_threadsafe(self._choices.ask, names)
         for placement in wheel.placements:
             tree.link(package, placement)
         for path, (content, executable) in wheel.written.items():
