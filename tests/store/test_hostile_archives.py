@@ -226,13 +226,6 @@ def test_a_wheel_with_zip64_offsets_and_a_file_too_large_for_memory(store, tmp_p
     assert place(store, add(store, data, WHEEL), tmp_path / "tree") == files
 
 
-def test_a_wheel_with_a_large_program_goes_straight_into_the_tree(store, tmp_path):
-    files = {"program": bytes(40 << 20), "b": b"2"}
-    package = add(store, zipped(*files.items()), WHEEL)
-    assert isinstance(package, packed.PackedPackage) == bool(native.BUILT)
-    assert place(store, package, tmp_path / "tree") == files
-
-
 MEASURING = """
 import pathlib, re, sys
 from keelmirror.install.store import Store

@@ -50,6 +50,11 @@ def test_it_gives_the_same_trees_as_when_it_is_unpacked(store, tmp_path, seed, n
         assert package.starts_with("bin/run", b"#!") and not package.starts_with("index.js", b"#!")
 
 
+def test_a_wheel_with_a_large_program_goes_straight_into_the_tree(store, tmp_path):
+    package = add(store, zip_bytes(files := {"program": bytes(40 << 20), "b": b"2"}), "demo.whl")
+    assert type(package) is PackedPackage and place(store, package, tmp_path / "tree") == files
+
+
 def test_a_batch_keeps_its_order_and_gets_the_hashes_asked_for(store):
     contents = [packed({"a": b"1"}), packed({"é": b"2"}), packed({"c": b"3"})]
     names = ["sha512", "sha1"]
