@@ -9,6 +9,7 @@ import struct
 import time
 
 from keelmirror.gate import marks
+from keelmirror.gate.crates import AllowedCrates
 from keelmirror.gate.table import built, table
 
 TYPE_CHECKING = False
@@ -122,8 +123,10 @@ class Folders:
         self._looked_around: dict[Key, float] = {}
         self._cleared: dict[str, int] = {}  # npm packages, with their stamps
         self._areas: dict[str, _Area] = {}
+        self._crates = AllowedCrates()
 
     def forget_answers(self) -> None:
+        self._crates = AllowedCrates()  # first, since `clears_crate` takes it last
         self._answers, self._looked_around, self._cleared, self._areas = {}, {}, {}, {}
 
     def forget_listing(self, folder: str) -> None:
@@ -209,6 +212,15 @@ class Folders:
         for copy in copies:
             if cache := marks.cache_of(copy):
                 self._areas.setdefault(cache, _Area(True)).arrived.append(copy)
+
+    def clears_crate(self, key: Key, ask: Callable[[Message], Message]) -> bool:
+        """For an installer's own read, at which the agent would also look for edits."""
+        kept, now, date = self._answers, time.time_ns(), changed_at(key[1])
+        if not self._crates.clears(key[1], lambda: ask({"crates": True})["crates"]):
+            return False
+        if not now - _TICK < date <= now:
+            kept[key] = Answer({key[1]: date}, {})
+        return True
 
     def clear_around(self, package: str, ask: Callable[[Message], Message]) -> None:
         """Before an npm package is asked about by itself. A first question gets what the agent has

@@ -286,7 +286,10 @@ class GateJudge:
         sources = bytecode.sources(path) if path.endswith(bytecode.SUFFIX) else []
         folders = {folder, *(it.rpartition("/")[0] for it in sources)}
         holders = {key: None for it in folders for key in self._folders.holders(it)}
-        for key in (it for it in holders if not self._folders.known(it)):
+        for key in [it for it in holders if not self._folders.known(it)]:
+            if key[0] == "cargo" and self._clears_crate(key, pid):
+                del holders[key]
+                continue
             self._tell_of_own_copies(self._command(pid))
             if key[0] == "npm":
                 self._clear_around(key[1], pid)
@@ -315,6 +318,12 @@ class GateJudge:
         """What comes from a store of the user's own must be vetted, one package at a time."""
         if not (command := self._command(pid)).has_own_store:
             self._folders.clear_around(package, lambda it: self._ask(it, command))
+
+    def _clears_crate(self, key: Key, pid: int) -> bool:
+        command = self._command(pid)
+        return bool(self._install_of(pid)) and self._folders.clears_crate(
+            key, lambda it: self._ask(it, command)
+        )
 
     def _vet(self, key: Key, answer: Answer, pid: int) -> None:
         told = self._ask({"using": key, "by": next(iter(_lineage(pid)), pid)}, self._command(pid))
