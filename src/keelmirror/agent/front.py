@@ -21,6 +21,7 @@ from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.agent.proxy.direct import DirectAnswers
 from keelmirror.agent.proxy.docker import DOCKER
 from keelmirror.agent.proxy.forwarding import END_OF_HEAD, ESTABLISHED, forward, is_forwarded
+from keelmirror.agent.proxy.tls import serve_tls
 from keelmirror.agent.state.commands import Commands
 from keelmirror.agent.state.service import Service
 
@@ -109,23 +110,21 @@ class ProxyListener:
                 withheld, pauses = self._service().withheld, caller.retry_pauses()
                 await forward(connection, hosts, port, proxy, withheld, tls, pauses, self._require)
                 return
-            context = None
+            direct = partial(DirectAnswers, caller, self._service, self._launches, self._proxy)
             if asked["tunnel"]:
                 connection.recv(head.index(END_OF_HEAD) + len(END_OF_HEAD))
                 connection.send(ESTABLISHED)
                 caller.reuses = True
                 if (await _peek(connection)).startswith(_TLS_HANDSHAKE):
-                    context = _context(self._ca, host)
-            direct = partial(DirectAnswers, caller, self._service, self._launches, self._proxy)
-            await _hand_over(connection, direct, context)
+                    await serve_tls(connection, _context(self._ca, host), direct)
+                    return
+            await _hand_over(connection, direct)
 
 
-async def _hand_over(
-    connection: socket.socket, protocols: Protocols, context: ssl.SSLContext | None = None
-) -> None:
+async def _hand_over(connection: socket.socket, protocols: Protocols) -> None:
     # The transport gets a descriptor of its own, and closes that itself.
     loop = asyncio.get_running_loop()
-    await loop.connect_accepted_socket(protocols, connection.dup(), ssl=context)
+    await loop.connect_accepted_socket(protocols, connection.dup())
 
 
 async def _peek_head(connection: socket.socket) -> bytes:
