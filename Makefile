@@ -159,6 +159,7 @@ fuzz: .venv/installed
 	SEED=$(SEED) ROUNDS=$(or $(ROUNDS),50000) $(SANITIZED) -m pytest -q tests/gate/test_loop.py tests/gate/test_table.py -k 'not plain'
 	$(SANITIZED) -c 'from keelmirror import native; assert "/fuzz/" in native.BUILT.__file__'
 	$(SANITIZED) -m pytest -q $(patsubst %,tests/store/test_%.py,store packed spares hostile_archives)
+	$(SANITIZED) -m pytest -q tests/installers/test_uv_links.py -k native
 	$(SANITIZED) -m tests.store.fuzz $(if $(SEED),--seed $(SEED)) $(if $(ROUNDS),--rounds $(ROUNDS))
 
 spec:

@@ -14,7 +14,7 @@
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
 
-enum { KEY = 16, TAG = 16, STEP = 1 << 17 };
+enum { KEY = 16, TAG = 16, SHA256 = 32, STEP = 1 << 17 };
 enum { LINK, COPY, COPY_EXECUTABLE };
 enum { DEEPEST = PATH_MAX / 2, HUGE_PAGE = 2 << 20 };
 enum { SYMLINK };
@@ -219,6 +219,43 @@ static PyObject *tag_files(PyObject *self, PyObject *args) {
     EVP_CIPHER_CTX_free(mac);
     PyMem_Free(buffer);
     PyMem_Free(links);
+    return result;
+}
+
+static int hash_file(int at, const char *path, EVP_MD_CTX *hash, byte *buffer, byte *digest) {
+    struct stat status;
+    int fd = open_to_read(at, path);
+    if (fd < 0) return 0;
+    int sound = !fstat(fd, &status) && S_ISREG(status.st_mode) && EVP_DigestInit_ex(hash, NULL, NULL);
+    for (ssize_t done, left = sound ? status.st_size : 0; sound && left; left -= done)
+        sound = (done = read(fd, buffer, Py_MIN(left, STEP))) > 0 && EVP_DigestUpdate(hash, buffer, done);
+    close(fd);
+    return sound && EVP_DigestFinal_ex(hash, digest, NULL);
+}
+
+static PyObject *hash_files(PyObject *self, PyObject *args) {
+    const char *folder, *path;
+    Py_ssize_t size, count = 0;
+    if (!PyArg_ParseTuple(args, "yy#", &folder, &path, &size)) return NULL;
+    for (Py_ssize_t at = 0; at < size; at++) count += !path[at];
+    byte *digests = PyMem_Calloc(count + 1, SHA256), *buffer = PyMem_Malloc(STEP);
+    EVP_MD_CTX *hash = EVP_MD_CTX_new();
+    PyObject *result = NULL;
+    if (digests && buffer && hash) {
+        int sound;
+        Py_BEGIN_ALLOW_THREADS;
+        int at = open(folder, O_PATH | O_DIRECTORY | O_CLOEXEC);
+        sound = at >= 0 && EVP_DigestInit_ex(hash, EVP_sha256(), NULL);
+        for (Py_ssize_t each = 0; each < count && sound; each++, path += strlen(path) + 1)
+            sound = hash_file(at, path, hash, buffer, digests + each * SHA256);
+        if (at >= 0) close(at);
+        Py_END_ALLOW_THREADS;
+        result = PyBytes_FromStringAndSize((char *)digests, sound * count * SHA256);
+    } else
+        PyErr_NoMemory();
+    EVP_MD_CTX_free(hash);
+    PyMem_Free(buffer);
+    PyMem_Free(digests);
     return result;
 }
 
@@ -606,6 +643,7 @@ PyMethodDef store_functions[] = {
     {"write_files", write_files, METH_VARARGS},
     {"check_files", check_files, METH_O},
     {"tag_files", tag_files, METH_VARARGS},
+    {"hash_files", hash_files, METH_VARARGS},
     {"link_files", link_files, METH_O},
     {"stamp_files", stamp_files, METH_O},
     {"renew_files", renew_files, METH_O},

@@ -3,11 +3,14 @@
 from pathlib import Path
 
 from keelmirror.agent.check.judging import Judge
+from keelmirror.agent.gate.ahead import prove_surroundings
 from keelmirror.client.client import Client
 from keelmirror.client.freshness.link import Link
 from keelmirror.client.transfer.fetcher import Fetcher
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
+from keelmirror.toolchains.installers.installer import Invocation
+from keelmirror.toolchains.scan.unpacked import unpacked_in
 from tests.support.packages import wheel
 
 
@@ -49,3 +52,22 @@ async def test_installed_packages_are_judged_in_two_round_trips(
     stops = {"revoked": "1.0", "labelled": "1.0+cpu", "held": "3.0"}
     for judging in (in_use, as_checked):
         assert await stopped(judging, clear | stops) == {*stops}
+
+
+async def test_what_surrounds_an_installer_is_proved_once_and_until_a_write(
+    shared_cluster, tmp_path, monkeypatch
+):
+    name, site = "in_use_ahead", tmp_path / "tool/lib/python3/site-packages"
+    (site / f"{name}-1.0+cpu.dist-info").mkdir(parents=True)
+    holdings = [it.holding for it in unpacked_in("pypi", str(site), 1 << 63)]
+    call = Invocation("uv", tmp_path / "tool/bin/uv", [], tmp_path, {"PATH": ""})
+    async with Client(shared_cluster.client_config, tmp_path / "home") as client:
+        await client.refresh(current=True)
+        await prove_surroundings(judge := Judge(client), "pypi", call)
+        with monkeypatch.context() as patch:
+            patch.setattr(Fetcher, "prove", None)
+            assert not await judge.stopped_in_use(holdings)
+        shared_cluster.publish(wheel(tmp_path, name))
+        shared_cluster.revoke(f"pkg:pypi/{name}@1.0")
+        await client.refresh(current=True)
+        assert await judge.stopped_in_use(holdings)

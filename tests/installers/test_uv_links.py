@@ -17,6 +17,7 @@ from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Refused
 from keelmirror.toolchains.installers import tagging
 from keelmirror.toolchains.pypi.installers.uv_links import MANY, LinkedCache
+from tests.support.cluster import eventually
 from tests.support.packages import wheel
 from tests.support.paths import REASON
 from tests.support.pythons import Python
@@ -122,10 +123,16 @@ def test_a_revoked_wheel_does_not_install_from_the_linked_cache(trial, many):
 
 
 def unpack(cache, name):
-    (folder := cache.folder / "archive-v0" / name).mkdir(parents=True)
-    (file := folder / "file").write_text(name)
-    folder.chmod(0o755)  # as when uv moves it into place
-    return file
+    (folder := cache.folder / ".tmp").mkdir()
+    (folder / "file").write_text(name)
+    (cache.folder / "archive-v0").mkdir(exist_ok=True)
+    return folder.rename(cache.folder / "archive-v0" / name) / "file"
+
+
+def test_a_wheel_that_a_build_has_not_touched_stays_in_the_cache(trial, many):
+    trial.run(*many.sync, many.source_tree("app"))
+    many.reset()
+    assert "Prepared" not in trial.run(*many.sync).stderr
 
 
 def test_only_what_was_sealed_unedited_is_used_again(tmp_path):
@@ -139,6 +146,18 @@ def test_only_what_was_sealed_unedited_is_used_again(tmp_path):
     with ExitStack() as ending:
         assert LinkedCache(tmp_path).lend(tmp_path / "venv", MANY, ending)
     assert [it.exists() for it in (sound, edited, unsealed)] == [True, False, False]
+
+
+def test_an_edit_after_an_early_seal_is_found(tmp_path):
+    with ExitStack() as ending:
+        cache = LinkedCache(tmp_path)
+        assert cache.lend(tmp_path / "venv", MANY, ending)
+        sound, edited = unpack(cache, "sound"), unpack(cache, "edited")
+        eventually(lambda: len(cache._sealed()) == 2)
+        edit_unnoticeably(edited)
+    with ExitStack() as ending:
+        assert LinkedCache(tmp_path).lend(tmp_path / "venv", MANY, ending)
+    assert [it.exists() for it in (sound, edited)] == [True, False]
 
 
 def test_one_command_at_a_time_has_the_linked_cache(tmp_path):
@@ -165,6 +184,9 @@ def test_the_native_tags_are_the_plain_ones(tmp_path):
         found = tagging.Tagged(*tagging.tag_files(*arguments))
         assert found == native.PLAIN["tag_files"](*arguments)
         assert bool(found.tag) == (not more)
+        hashes = tagging.hash_files(bytes(tmp_path), sound + more)
+        assert hashes == native.PLAIN["hash_files"](bytes(tmp_path), sound + more)
+        assert len(hashes) == (0 if more else 5 * 32)
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ import os
 import select
 import socket
 import sys
+from importlib import import_module
 from pathlib import Path
 
 from keelmirror.agent.base import ca
@@ -36,17 +37,25 @@ def detached(
 
         config = msgspec.json.decode(folder.settings.read_bytes(), type=ClientConfig)
         connect_early(int(connections), config, Path(home))
-        from keelmirror.agent.main import serve
-        from keelmirror.node.process import run_until_signal
+        import asyncio
 
-        gc.freeze()
-        gc.enable()
-        with open(0, "rb", closefd=False) as pipe:
-            handed = pipe.read()
-        secret = ca.adopt(Path(home), handed)
-        run_until_signal(
-            serve(folder, lock, listener, private, agent, folder.settings.read_bytes(), secret)
-        )
+        from keelmirror.node.process import run_until_signal
+        from keelmirror.wire.mirror_pool import shake_hands_early
+
+        async def load_and_serve() -> None:
+            shaking = asyncio.create_task(shake_hands_early(config.ca))
+            await asyncio.to_thread(import_module, "keelmirror.agent.main")
+            shaking.cancel()
+            from keelmirror.agent.main import serve
+
+            gc.freeze()
+            gc.enable()
+            with open(0, "rb", closefd=False) as pipe:
+                secret = ca.adopt(Path(home), pipe.read())
+            settings = folder.settings.read_bytes()
+            await serve(folder, lock, listener, private, agent, settings, secret)
+
+        run_until_signal(load_and_serve())
 
 
 def main(arguments: list[str]) -> int:

@@ -30,6 +30,9 @@ from keelmirror.run.launcher import NAMESPACES
 from keelmirror.toolchains.installers.installer import AgentAccess
 
 _OBJECTS_BETWEEN_COLLECTIONS = 20_000
+# A thread that reads a folder waits for the GIL after each system call, and so does the loop while
+# a thread imports. Python's usual wait is 5 ms.
+_SWITCH_SECONDS = 0.0005
 
 
 async def main(
@@ -58,6 +61,7 @@ async def serve(
     """`secret` is its CA."""
     # An install makes few cycles, and many objects that last until its end.
     gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
+    sys.setswitchinterval(_SWITCH_SECONDS)
     services = Services(folder, agent)
     async with AsyncExitStack() as stack:
         stack.enter_context(private)

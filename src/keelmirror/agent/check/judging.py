@@ -40,6 +40,7 @@ class Judge:
         self._client = client
         # The client keeps no fact of absence, and most environments hold something unlisted.
         self._clear: dict[Target, bool] = {}  # and whether each is unlisted
+        self._projects: dict[Target, list[Leaf]] = {}  # of those that are, and for as long
         self._clear_at = client.head.record if client.head else None
         client.listeners.append(self._note_beat)
         self._bundled: dict[Target, tuple[Target, ...]] = {}  # for each listed release
@@ -90,13 +91,13 @@ class Judge:
         """As `stopped` of `with_listed_versions`, for a process that is waiting: it takes one round
         trip, and a second if an installed package is unlisted.
         """
-        clear = self._current_clear()
+        clear, projects = self._current_clear(), self._projects
         await self._refusals(_targets_of(holdings, False), seeks_stops=True)
-        unlisted = [*filter(clear.get, _stated_by(holdings))]
-        wholes = [it.whole for it in unlisted]
-        if wholes:
-            found = await self._client.lookup(wholes, from_upstream=False, seeks_stops=True)
-            holdings = _with_versions(holdings, unlisted, found)
+        if unlisted := [*filter(clear.get, _stated_by(holdings))]:
+            if wholes := [*{it.whole for it in unlisted if it.whole not in projects}]:
+                found = await self._client.lookup(wholes, from_upstream=False, seeks_stops=True)
+                projects |= zip(wholes, found, strict=True)
+            holdings = _with_versions(holdings, unlisted, [projects[it.whole] for it in unlisted])
         return await self.stopped(holdings, every_digest=False)
 
     def may_hold_build(self, holding: Holding) -> bool:
@@ -171,7 +172,7 @@ class Judge:
     def _note_beat(self, beat: Statement) -> None:
         """What was asked before any beat had come is answered as of the first one, or later."""
         if self._clear_at not in (None, beat.record) or len(self._clear) > _REMEMBERED:
-            self._clear = {}
+            self._clear, self._projects = {}, {}
         self._clear_at = beat.record
 
     def _current_clear(self) -> dict[Target, bool]:

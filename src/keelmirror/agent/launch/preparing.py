@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from collections import deque
 from collections.abc import Awaitable, Coroutine
 from contextlib import suppress
 from dataclasses import replace
@@ -13,6 +14,7 @@ from typing import Any, TypeVar
 
 from keelmirror.agent.base.callers import ProxyCaller
 from keelmirror.agent.caches import restores
+from keelmirror.agent.gate.ahead import prove_surroundings
 from keelmirror.agent.indexes.moves import move_locked_names
 from keelmirror.agent.indexes.proved_ahead import CATCHING_UP
 from keelmirror.agent.indexes.work_ahead import limit_admissions
@@ -51,6 +53,7 @@ class Preparer:
         self._background: set[asyncio.Task[Any]] = set()
         self.idle = asyncio.Event()  # once the first command has its answer, or waits for proofs
         self._looked_in_vain = 0.0  # when it last did
+        self._surrounded = deque[Path](maxlen=_REMEMBERED)  # programs
         self._met: dict[str, asyncio.Task[None]] = {}  # installers without a launcher
 
     async def close(self) -> None:
@@ -94,6 +97,9 @@ class Preparer:
         # Reading and prefetching go on while the round trip for the current index is under way.
         current = self._refresh(service, command)
         command.offline = not installer.installs(call) and await self._is_offline(service, current)
+        if command.gated and not command.offline and call.program not in self._surrounded:
+            self._surrounded.append(call.program)
+            self.start(prove_surroundings(service.judge, installer.ecosystem, call))
         cache, usual = service.caches[installer.ecosystem], caches.folder_for(command.gated)
         root = caches.empty if command.offline else _with_room(usual, installer, call, command)
         if installer.may_start_itself(call) and not command.offline:
@@ -170,11 +176,11 @@ class Preparer:
         service.indexes.learn(command.process, plan, end, installer.skips_indexes)
         with suppress(KeelError):  # what follows will say why
             await move_locked_names(service.client, plan.locked, call)
-        # Its proofs travel ahead of the files, and as a rule leave the gate nothing to ask for.
-        self.start(service.judge.stopped(plan.locked, every_digest=False))
         if plan.fetches_ahead:
             self.start(_prefetch(service, installer.ecosystem, call, plan, command.catching_up))
             asyncio.get_running_loop().call_later(SENDING, self.idle.set)
+        # It shares the prefetch's proofs, and as a rule leaves the gate nothing to ask for.
+        self.start(_prove_locked(service, plan))
 
     async def _is_offline(self, service: Service, current: asyncio.Task[object]) -> bool:
         client, now = service.client, time.monotonic()
@@ -217,6 +223,11 @@ def _with_room(usual: Path, installer: Installer, call: Invocation, command: Com
 
 def _is_full(folder: Path) -> bool:
     return shutil.disk_usage(folder).free < LEAST_ROOM
+
+
+async def _prove_locked(service: Service, plan: Plan) -> None:
+    await asyncio.sleep(SENDING if plan.fetches_ahead else 0)
+    await service.judge.stopped(plan.locked, every_digest=False)
 
 
 async def _prefetch(

@@ -1,7 +1,7 @@
 """A second cache, from which an installer may link where it would otherwise have to copy.
 
 An edit through a link changes the cache. So one command at a time has this cache, and its unpacked
-packages are sealed when that command ends. Before the next use every byte is checked, and the
+packages are sealed before that command ends. Before the next use every byte is checked, and the
 installer links again only if no tree has a link left. Otherwise it all moves to the cache that is
 copied from. The unit is the whole cache, since uv links equal files of different wheels together.
 """
@@ -15,7 +15,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from threading import Thread
+from threading import Event, Lock, Thread
 from typing import TypeVar
 
 import msgspec
@@ -31,6 +31,7 @@ FORMAT = 1
 LINKED = "-linked"  # behind the name of the cache that is copied from
 MANY = 20  # packages. Fewer are quickly copied, or fetched again
 _PART_FILES = 300
+_QUIET_SECONDS = 0.1
 _CREATE = os.O_RDWR | os.O_CREAT
 _SEALS, _BORROWER = ".seals", ".borrower"
 
@@ -45,10 +46,13 @@ class _Part(msgspec.Struct, array_like=True, gc=False):
 
 
 class SecondCache(ABC):
+    seals_early = False  # for an installer whose packages always appear in one step
+
     def __init__(self, copied: Path) -> None:
         self.folder, self._copied = copied.with_name(copied.name + LINKED), copied
         self._scratch = copied.with_name(f"{copied.name}-scratch")
         self._parts: list[_Part] = []
+        self._sealing, self._looked_at = Lock(), set[str]()
         self._backdated: Callable[[Collection[str]], Iterable[str]] = lambda new: new
 
     @abstractmethod
@@ -91,7 +95,9 @@ class SecondCache(ABC):
             borrower.symlink_to(environment)
             fcntl.flock(lock, fcntl.LOCK_SH)
             self._backdated = self.watch_for_edits()
-            stack.callback(self.seal)
+            stack.callback(self._end, ended := Event())
+            if self.seals_early:
+                Thread(target=self._seal_early, args=[ended], daemon=True).start()
             ending.push(stack.pop_all())
         return True
 
@@ -137,11 +143,31 @@ class SecondCache(ABC):
 
         return on_all_cores(tag, parts)
 
+    def _seal_early(self, ended: Event) -> None:
+        """Whenever no package has come for a moment, as while the installer builds or links."""
+        before = self._sealed()
+        with suppress(OSError):
+            while not ended.wait(_QUIET_SECONDS):
+                found = self.unpacked(self.folder)
+                with self._sealing:
+                    if found == before and not ended.is_set():
+                        self._seal(found - self._looked_at)
+                before = found
+
+    def _end(self, ended: Event) -> None:
+        ended.set()
+        self.seal()
+        with suppress(OSError):
+            _erase_later(map(self._discard, self.other_links()))
+
     def seal(self) -> None:
         """What this leaves out is erased before the next use."""
-        with suppress(OSError):
-            if not (packages := self.unpacked(self.folder) - self._sealed()):
-                return
+        with self._sealing, suppress(OSError):
+            self._seal(self.unpacked(self.folder))
+
+    def _seal(self, packages: set[str]) -> None:
+        self._looked_at |= packages
+        if packages := packages - self._sealed():
             made = {it: (self.folder / it).stat().st_ctime_ns for it in packages}
             found = self._tag(part for it in packages for part in self._parts_of(it))
             edited = {*self._backdated(packages)}
@@ -156,7 +182,6 @@ class SecondCache(ABC):
             replace_file(
                 self.folder / _SEALS, seal(FORMAT, msgspec.msgpack.encode(parts)), sync=False
             )
-            _erase_later(map(self._discard, self.other_links()))
 
     def _parts_of(self, package: str) -> Iterator[_Part]:
         paths = list(_files_in(os.fsencode(self.folder / package)))

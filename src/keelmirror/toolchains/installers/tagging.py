@@ -1,9 +1,11 @@
 """Checksums of the files in an installer's cache, by every byte and by their modes."""
 
+import hashlib
 import os
 import stat
 import struct
 from array import array
+from io import FileIO
 from typing import NamedTuple
 
 from keelmirror.native import twinned
@@ -27,8 +29,7 @@ def tag_files(folder: bytes, key: bytes, paths: bytes) -> tuple[bytes, int, byte
     newest, links = 0, array("Q")
     try:
         for path in paths.split(b"\0")[:-1]:
-            flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
-            with open(os.open(b"%s/%s" % (folder, path), flags), "rb", 0) as file:
+            with _opened(folder, path) as file:
                 if not stat.S_ISREG((it := os.fstat(file.fileno())).st_mode):
                     return b"", 0, b""
                 fields = it.st_mode, it.st_uid, it.st_size
@@ -40,3 +41,25 @@ def tag_files(folder: bytes, key: bytes, paths: bytes) -> tuple[bytes, int, byte
     except OSError:
         return b"", 0, b""
     return mac.finalize() + mac.tag, newest, links.tobytes()
+
+
+@twinned
+def hash_files(folder: bytes, paths: bytes) -> bytes:
+    """Their SHA-256s in a row. Empty if a file is missing or is no regular one."""
+    digests = []
+    try:
+        for path in paths.split(b"\0")[:-1]:
+            with _opened(folder, path) as file:
+                if not stat.S_ISREG(os.fstat(file.fileno()).st_mode):
+                    return b""
+                digests.append(hashlib.file_digest(file, "sha256").digest())
+    except OSError:
+        return b""
+    return b"".join(digests)
+
+
+def _opened(folder: bytes, path: bytes) -> FileIO:
+    def open_plainly(name: str, flags: int) -> int:
+        return os.open(name, flags | os.O_NOFOLLOW | os.O_NONBLOCK)
+
+    return FileIO(os.path.join(folder, path), opener=open_plainly)

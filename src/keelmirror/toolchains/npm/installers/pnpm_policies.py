@@ -12,7 +12,7 @@ from pathlib import Path
 from keelmirror.config import user_folder
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError
+from keelmirror.errors import Cause, KeelError
 from keelmirror.toolchains.installers.agent_services import AgentServices
 from keelmirror.toolchains.installers.installer import Invocation, Plan, spelled_once, spellings
 from keelmirror.toolchains.npm.scan.project import PNPM_WORKSPACE, settings
@@ -31,8 +31,10 @@ async def spare_listings(agent: AgentServices, *, plan: Plan, call: Invocation) 
             it for it in releases - {*plan.prefetch} if plan.prefetch and it.ecosystem == "npm"
         }
         unproved = [it for it in {it.whole for it in omitted} if not agent.listings.has(it)]
-        stopped, lacking = await asyncio.gather(agent.stopped([locked]), _unlisted(agent, unproved))
-        if stopped:  # which no listing has, so it could not even remove it
+        refusals, lacking = await asyncio.gather(
+            agent.client.verdicts([*releases], seeks_stops=True), _unlisted(agent, unproved)
+        )
+        if any(it.cause is Cause.REVOKED for it in refusals):  # no listing has it, so it would stay
             plan.env |= spelled_once(call.env, {"pnpm_config_trust_lockfile": "true"})
         if lacking:
             with suppress(TimeoutError, KeelError):

@@ -1,7 +1,7 @@
 """Getting Python packages ahead of an installer: those that are pinned, or its likely picks."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from keelmirror.ecosystems.listing import listing_blobs, offered
 from keelmirror.ecosystems.pypi.filenames import best_file
@@ -23,7 +23,7 @@ async def prefetch(agent: AgentServices, plan: Plan) -> None:
     await asyncio.gather(
         _files(agent, plan, [it for it in plan.prefetch if it.filename]),
         _releases(agent, plan, [it for it in plan.prefetch if it.version and not it.filename]),
-        _tree(agent, [it for it in plan.prefetch if not it.version]),
+        _tree(agent, {it.project: "" for it in plan.prefetch if not it.version} | dict(plan.wants)),
     )
 
 
@@ -56,14 +56,14 @@ async def _releases(agent: AgentServices, plan: Plan, releases: Sequence[Target]
     await _files(agent, plan, chosen)
 
 
-async def _tree(agent: AgentServices, projects: Sequence[Target]) -> None:
+async def _tree(agent: AgentServices, wanted: Mapping[str, str]) -> None:
     """Follow dependencies a level at a time, ahead of an installer that goes one by one."""
     client, listings = agent.client, agent.listings
-    if all(map(listings.has, projects)):  # as after the same install, with no write since
+    if all(listings.has(Target("pypi", it)) for it in wanted):  # no write since the same install
         return
     from keelmirror.toolchains.pypi.installers.guessing import Need, likely_file, needs
 
-    level, seen = [Need(it.project) for it in projects], {it.project for it in projects}
+    level, seen = [Need(*it) for it in wanted.items()], {*wanted}
     downloads = []
     try:
         while level and len(seen) < MOST_GUESSES:
@@ -78,8 +78,8 @@ async def _tree(agent: AgentServices, projects: Sequence[Target]) -> None:
                 files = [Target.of(best) for _, best in guesses if best.size <= LARGEST_GUESS]
                 files = [it for it in files if not agent.caches["pypi"].has_served(it)]
                 downloads.append(asyncio.create_task(client.prefetch(files)))
-                wanted = {best.metadata for _, best in guesses}.union(*map(listing_blobs, found))
-                blobs = await client.blobs_ahead(filter(None, wanted))
+                parts = {best.metadata for _, best in guesses}.union(*map(listing_blobs, found))
+                blobs = await client.blobs_ahead(filter(None, parts))
             following = {
                 it.project: it
                 for need, best in guesses

@@ -9,7 +9,8 @@ from itertools import pairwise
 from pathlib import Path
 
 from keelmirror.config import user_folder
-from keelmirror.ecosystems.pins import READ_ERRORS, open_regular
+from keelmirror.ecosystems.pins import READ_ERRORS, Holding, open_regular
+from keelmirror.ecosystems.pypi.filenames import release_of
 from keelmirror.roots import real_path
 from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.eviction import Eviction
@@ -26,9 +27,11 @@ from keelmirror.toolchains.installers.installer import (
 from keelmirror.toolchains.installers.network import NeedsProxy, Network, usual_network
 from keelmirror.toolchains.pypi.installers import common, uv_links, uv_settings
 from keelmirror.toolchains.pypi.scan import uv_files
+from keelmirror.toolchains.pypi.scan.lockfiles import read_lock
 from keelmirror.toolchains.pypi.scan.requirements import WantedPackages
 
 _REPLACED = ("--cache-dir", "--cert", "--link-mode")
+_CHOOSING = ("--extra", "--no-extra", "--group", "--no-group", "--only-group", "--package")
 _VALUED = (*_REPLACED, "--config-file", "--directory", "--project")
 _IDLE = ("uninstall", "show", "init", "venv", "help", "cache")  # they download no package
 _RESOLVING = frozenset(("remove", "version", "build", "lock", "export", "tree", "compile"))
@@ -178,6 +181,7 @@ class Uv(Installer, NeedsProxy):
             return self._plan_with(file, words, call, access, cache)
         plan = Plan(offline={"UV_OFFLINE": "true"})
         wanted, folder = WantedPackages(), common.likely_environment(call._replace(cwd=cwd))
+        lockfile = None
         if self.installs(call):
             plan.arguments = words.rewritten(_REPLACED)
         if self.installs(call) and (is_pip or is_tool):
@@ -190,7 +194,7 @@ class Uv(Installer, NeedsProxy):
             root = uv_files.workspace_root(project)
             folder = root / (call.env.get("UV_PROJECT_ENVIRONMENT") or ".venv")
             if (root / "uv.lock").is_file():
-                wanted.add_file(root / "uv.lock", cwd, call.env)
+                wanted.add_file(lockfile := root / "uv.lock", cwd, call.env)
                 way_out = "run `uv lock --upgrade-package {name}`"
                 wanted.holdings[:] = [it._replace(way_out=way_out) for it in wanted.holdings]
                 plan.offline = dict.fromkeys(("UV_OFFLINE", "UV_NO_SYNC"), "true")
@@ -209,6 +213,10 @@ class Uv(Installer, NeedsProxy):
                 plan.env[_CONCURRENCY] = call.env.get(_CONCURRENCY) or _CONNECTIONS
             may_link = self.installs(call) and (is_pip or verb == "sync")
             _choose_cache(plan, words, folder if may_link else None, settings, cache)
+        if lockfile and project and plan.prefetch:
+            chosen = Words(call.arguments, (*_VALUED, *_CHOOSING), 2 if verb == "run" else None)
+            with suppress(*READ_ERRORS):
+                _narrow(plan, chosen, lockfile, project, present)
         return plan
 
     def _plan_with(
@@ -234,12 +242,27 @@ def _is_locked_script(path: Path) -> bool:
     return path.suffix == ".py" and os.path.isfile(f"{path}.lock")
 
 
+def _narrow(
+    plan: Plan, words: Words, lockfile: Path, project: Path, present: list[Holding]
+) -> None:
+    """A lockfile has every group and extra, and the packages of other platforms."""
+    from keelmirror.toolchains.pypi.installers import uv_needs
+
+    lock, root = read_lock(lockfile), lockfile.parent
+    packages = uv_needs.selected(lock, words, root, project)
+    releases = {release_of(it.name, it.version) for it in packages if not it.is_tree}
+    plan.prefetch = [it for it in plan.prefetch if it.release in releases]
+    if plan.prefetch:
+        own = () if any(it.pins for it in present) else packages
+        plan.wants = uv_needs.for_builds(own, plan.prefetch, words, root)
+
+
 def _choose_cache(
     plan: Plan, words: Words, folder: Path | None, settings: uv_settings.UvSettings, cache: Path
 ) -> None:
     """Only a large install that ends before its environment, `folder`, is used may link."""
     linked, is_offline = uv_links.LinkedCache(cache), settings.is_set("offline")
-    is_small = len(plan.prefetch) < uv_links.MANY
+    is_small = (packages := len(plan.prefetch)) < uv_links.MANY
     is_lent = folder and linked.is_lent_to(folder)
     has_it = folder and is_lent and any(it.pins for it in common.present_in(folder))
     if (is_small or has_it) and not is_offline:
@@ -249,7 +272,7 @@ def _choose_cache(
         with suppress(OSError):  # then uv fetches what its usual cache lacks
             if not folder or is_offline or words.has("--link-mode", "-U", "--upgrade"):
                 linked.hand_over()
-            elif linked.lend(folder, len(plan.prefetch), ending):
+            elif linked.lend(folder, packages, ending):
                 options = [f"--cache-dir={linked.folder}", "--link-mode=hardlink"]
                 plan.arguments = words.rewritten(_REPLACED, options)
 

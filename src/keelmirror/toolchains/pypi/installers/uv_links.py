@@ -1,11 +1,13 @@
 """The second cache, from which uv may link."""
 
 import os
+from base64 import urlsafe_b64decode
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.toolchains.installers import linked_cache
+from keelmirror.toolchains.installers.tagging import hash_files
 from keelmirror.toolchains.pypi.scan.record_file import RecordFile
 
 COPIED, MANY = "uv", linked_cache.MANY  # in the ecosystem's folder
@@ -13,6 +15,8 @@ LINKED = COPIED + linked_cache.LINKED
 
 
 class LinkedCache(linked_cache.SecondCache):
+    seals_early = True
+
     def __init__(self, cache: Path) -> None:
         super().__init__(cache / COPIED)
 
@@ -40,9 +44,10 @@ class LinkedCache(linked_cache.SecondCache):
 
     def _is_as_recorded(self, wheel: str) -> bool:
         with suppress(OSError, ValueError):
-            (record,) = (self.folder / wheel).glob("*.dist-info/RECORD")
-            stated, found = RecordFile(record.read_text()), RecordFile("")
-            for path in (it for it in stated.rows if self.folder / wheel / it != record):
-                found.add_content(path, (self.folder / wheel / path).read_bytes())
-            return all(stated.rows[path] == row for path, row in found.rows.items())
+            (record,) = (folder := self.folder / wheel).glob("*.dist-info/RECORD")
+            rows = RecordFile(record.read_text()).rows
+            rows.pop(f"{record.parent.name}/RECORD", None)
+            stated = (it.rsplit(",", 2)[1].removeprefix("sha256=") for it in rows.values())
+            found = hash_files(bytes(folder), os.fsencode("\0".join([*rows, ""])))
+            return found == b"".join(urlsafe_b64decode(f"{it}=") for it in stated) != b""
         return False
