@@ -30,27 +30,31 @@ def size_of(record: InstallRecord) -> int:
 class Copier:
     def __init__(self, catalog: SignedCatalog, caller: Caller, is_busy: Callable[[], bool]) -> None:
         self._catalog, self._caller, self._is_busy = catalog, caller, is_busy
-        self._uncopied, self._bytes = deque[InstallRecord](), 0
+        self._uncopied, self._bytes, self._added = deque[InstallRecord](), 0, asyncio.Event()
         self._partner = ""  # its URL. It stays for as long as it takes the copies
         self._rank = 0
 
     def add(self, records: list[InstallRecord]) -> None:
         if self._bytes < MAX_UNCOPIED_BYTES:
             self._uncopied += records
+            self._added.set()
             self._bytes += sum(map(size_of, records))
 
     async def run(self) -> None:
         failures = 0
-        while True:
-            await asyncio.sleep(min(PAUSE_SECONDS + failures / 4, LONGEST_PAUSE_SECONDS))
+        while await self._added.wait():
             try:
-                while self._uncopied and not self._is_busy():
-                    await self._copy_some()
+                while not self._is_busy() and await self._copy_some():
+                    pass
                 failures = 0
             except NODE_FAILURES:
                 self._partner, self._rank, failures = "", self._rank + 1, failures + 1
+            if not self._uncopied:
+                self._added.clear()
+            await asyncio.sleep(min(PAUSE_SECONDS + failures / 4, LONGEST_PAUSE_SECONDS))
 
-    async def _copy_some(self) -> None:
+    async def _copy_some(self) -> bool:
+        """Says whether more were waiting than a message takes."""
         some, size = list[InstallRecord](), 0
         for record in self._uncopied:
             some.append(record)
@@ -61,6 +65,7 @@ class Copier:
         for _ in some:
             self._uncopied.popleft()
         self._bytes -= size
+        return size > MAX_MESSAGE // 4 and bool(self._uncopied)
 
     def _current_partner(self) -> str:
         """First those that are there to stay, and that do not fail with this one's region."""

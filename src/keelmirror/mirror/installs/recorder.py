@@ -1,7 +1,8 @@
 """Taking install reports, which never delays a download.
 
-A report only joins a list, and is confirmed. A thread writes the list once a second, unless
-downloads are queueing. Past a bound, reports are turned away and that time becomes a gap.
+A report only joins a list, and is confirmed. A thread writes the list at once, but only once a
+second, and not while downloads are queueing. Past a bound, reports are turned away, and that time
+becomes a gap.
 """
 
 import asyncio
@@ -38,7 +39,7 @@ class InstallRecorder:
         self._waiting, self._bytes = list[InstallRecord](), 0
         self._lost_since = 0  # in seconds, if the database has yet to hear of dropped reports
         self._noted_since = 0  # when the first of either was noted (monotonic ns)
-        self._writing, self._is_failing = asyncio.Lock(), False
+        self._noted, self._writing, self._is_failing = asyncio.Event(), asyncio.Lock(), False
         server.route("POST", installs.REPORT, "read", self._report)
         server.route("POST", installs.COPY, "node", self._copy)
 
@@ -80,17 +81,20 @@ class InstallRecorder:
     def _note(self) -> None:
         if not self._noted_since:
             self._noted_since = time.monotonic_ns()
+            self._noted.set()
             if not self._writing.locked():
                 REPORTS_UNWRITTEN_SINCE.set(self._noted_since)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._copier.run())
-            while True:
-                await asyncio.sleep(WRITE_SECONDS)
-                while self._noted_since and self._is_busy():
+            while await self._noted.wait():
+                while self._is_busy():
                     await asyncio.sleep(WRITE_SECONDS / 10)
                 await self.flush()
+                if not self._noted_since:
+                    self._noted.clear()
+                await asyncio.sleep(WRITE_SECONDS)
 
     async def flush(self) -> bool:
         """Returns whether the database now has, or counts as lost, all that was reported."""
