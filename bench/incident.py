@@ -22,9 +22,12 @@ from keelmirror.mirror.access.log import AccessLog
 from keelmirror.mirror.access.search import search
 from keelmirror.node.audit_log import read_log
 from keelmirror.node.server import GRANT
+from keelmirror.trust.signing import SigningKey
 from keelmirror.trust.tokens import Grant
+from keelmirror.trust.tuf_files import make_root
 from keelmirror.verify.leaves import AuditEvent, Entry, encode_value
 from keelmirror.verify.records import encode_delta
+from keelmirror.verify.roots import Root
 from keelmirror.wire.incidents import LogAsk
 from keelmirror.wire.writes import ENTRY_FILES, Publish
 
@@ -91,10 +94,11 @@ def publish(number: int) -> Publish:
 async def logging(folder: Path, versions: int) -> None:
     store.reset(folder)
     catalog, grant = store.Catalog(folder), Grant("importer", ("publish",))
-    no_root: Any = None
+    key = SigningKey(bytes(32))
+    root = Root(make_root(None, [key], [key.public])[0])
     spent, logged, sent, began = 0.0, 0, 0, time.perf_counter()
     for first in range(0, versions, ENTRY_FILES):
-        acts = AuditLog(plan := DeltaPlan(catalog.view(), no_root, 1), grant.name)
+        acts = AuditLog(plan := DeltaPlan(catalog.view(), root, 1), grant.name)
         for number in range(first, first + ENTRY_FILES):
             plan.take(step := step_of(publish(number), grant, ()))
             start = time.perf_counter()

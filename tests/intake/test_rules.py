@@ -26,6 +26,7 @@ from keelmirror.wire.writes import (
     Stop,
     Take,
 )
+from tests.support.plans import ROOT
 
 ADMIN, INTAKE = Grant("admin", SCOPES["admin"]), Grant("intake", SCOPES["intake"])
 PROJECT = Target("npm", "lib")
@@ -45,7 +46,7 @@ def advise(name, versions=(), everything=False):
 
 
 def write(catalog, op):
-    plan = DeltaPlan(catalog.view(), None, 1_700_000_000)
+    plan = DeltaPlan(catalog.view(), ROOT, 1_700_000_000)
     plan.take(step_of(op, ADMIN if type(op) in (Publish, Stop) else INTAKE, [op]))
     if plan.changes:
         draft = catalog.begin()
