@@ -506,9 +506,9 @@ class Indexes:
             why = f"the catalog has a namesake of the file at {address}, with other bytes"
             raise unsafe(str(file), why, _how_to_add(file.whole, "URL"))
 
-    async def _admitted(self, file: Target) -> Entry | None:
+    async def _admitted(self, file: Target, leaves: list[Leaf] | None = None) -> Entry | None:
         """None if only intake could admit it. Raises Refused if it is stopped or cannot be had."""
-        (leaves,) = await self._client.lookup([file])
+        leaves = leaves or (await self._client.lookup([file]))[0]
         leaf, state = _project(file.whole, leaves), file.verdict(leaves).state
         if state in (State.SEEN, State.UNLISTED) and not (leaf and not leaf.upstream):
             return None
@@ -585,9 +585,10 @@ class Indexes:
         """Whether the catalog's file is or would be an upstream's, from another address."""
         project, address = file.whole, address_of(url)
         if not isinstance(protocol, AddressedUpstream):
-            await self._admitted(file)
-            leaf = _project(project, leaves := await self._listings.leaves(project))
-            if not (leaf and leaf.upstream):
+            (leaves,) = await self._client.lookup([file])
+            if not (await self._admitted(file, leaves) and _project(project, leaves)):
+                leaves = await self._listings.leaves(project)
+            if not ((leaf := _project(project, leaves)) and leaf.upstream):
                 return False
             if any(is_below(address, it) for it in await self._source_pages(leaf)):
                 return False  # so it need not wait for a page that only mirrors have
