@@ -20,11 +20,11 @@ from bench.client.agent import running_agent
 from bench.client.install import Result, write_config
 from bench.client.launcher import Launcher
 from bench.compare.clusters import cluster_of, publish, starting_at, upload_of
-from bench.compare.measure import percentile, rounds_option, row, spread
+from bench.compare.measure import cpu_seconds, percentile, rounds_option, row, spread
 from bench.generate.catalog import Catalog
 from bench.generate.shapes import Shape
 from bench.replay.processes import die_with_parent
-from keelmirror.client.writer import Writer
+from keelmirror.client.writer import Upload, Writer
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Entry
 from keelmirror.wire.writes import Stop
@@ -90,6 +90,13 @@ async def _revoking(cluster: Cluster, home: Path, start: float, until: float) ->
     ]
 
 
+async def _cpu_between(pids: list[int], start: float, stop: float) -> float:
+    await asyncio.sleep(start - time.time())
+    before = cpu_seconds(pids)
+    await asyncio.sleep(stop - time.time())
+    return cpu_seconds(pids) - before
+
+
 def _spin(core: int) -> None:
     die_with_parent()
     os.setsid()  # the kernel shares a core out by sessions, and the load is in this one
@@ -114,8 +121,10 @@ async def _turn(
         step = crowd.rng.expovariate(rate * (times if began <= at < over else NORMAL))
         at = min(at + step, began if at < began else math.inf)
     home = Path(tempfile.mkdtemp(dir=crowd.config.parent))
-    delays, installs = await asyncio.gather(
-        _revoking(cluster, home, began, over), asyncio.gather(*map(crowd.install, moments))
+    delays, cpu, installs = await asyncio.gather(
+        _revoking(cluster, home, began, over),
+        _cpu_between([*map(cluster.pid, cluster.names("mirror"))], began, over),
+        asyncio.gather(*map(crowd.install, moments)),
     )
     delivered = sum(it.files for it in installs if began <= it.result.ended < over) / seconds
     delivered /= mean(map(len, crowd.lockfiles))
@@ -125,6 +134,11 @@ async def _turn(
         "offered in the surge, installs a second": rate * times,
         "delivered, installs of the mean size a second": delivered,
         GOODPUT: 100 * delivered / rate,
+        "the mirrors' CPU in the surge, ms a second": 1000 * cpu / seconds,
+        "and for each install that it delivered, ms": 1000
+        * cpu
+        / seconds
+        / (delivered or math.nan),
         "slowest revocation, from saved to held, ms": 1000 * max(delays),
         "installs refused, %": 100 * sum(not it.files for it in installs) / len(installs),
         "median wait before, ms": before[0],
@@ -136,18 +150,24 @@ async def _turn(
     }
 
 
+def small_lockfiles() -> tuple[list[Upload], list[list[Entry]]]:
+    """With files at a fiftieth of their sizes."""
+    catalog = Catalog(Shape(versions=20_000, lockfiles=100, size_scale=0.02, max_size=1 << 16), 0)
+    files = list(catalog.files(frozenset(chain(*catalog.lockfiles))))
+    uploads = {line: upload_of(files[line]) for line in set(chain(*catalog.lockfiles))}
+    lockfiles = [[uploads[line].entry for line in each[:MOST_FILES]] for each in catalog.lockfiles]
+    return list(uploads.values()), lockfiles
+
+
 def measure(
     rounds: int, mirrors: int, rivals: int, times: float, seconds: float, rate: float
 ) -> list[dict[str, float]]:
-    catalog = Catalog(Shape(versions=20_000, lockfiles=100, size_scale=0.02, max_size=1 << 16), 0)
-    files, rng = list(catalog.files(frozenset(chain(*catalog.lockfiles)))), Random(0)
-    uploads = {line: upload_of(files[line]) for line in set(chain(*catalog.lockfiles))}
-    lockfiles = [[uploads[line].entry for line in each[:MOST_FILES]] for each in catalog.lockfiles]
+    (uploads, lockfiles), rng = small_lockfiles(), Random(0)
     *others, core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others or [core])
     with ExitStack() as stack:
         cluster = stack.enter_context(cluster_of(mirrors=mirrors, regions=1, workers=1, tls=True))
-        publish(cluster.admin_config, list(uploads.values()))
+        publish(cluster.admin_config, uploads)
         for name in cluster.names("mirror"):
             cluster.prefixes[name] = ["taskset", "-c", str(core)]
             cluster.restart(name)

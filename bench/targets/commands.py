@@ -24,7 +24,7 @@ from bench.compare.servers import Stage
 from bench.history import Run
 from bench.judge import report
 from bench.replay.processes import python_path
-from bench.targets import starved
+from bench.targets import resting, starved
 from bench.targets.scenarios import BEGINS, SCENARIOS, Scenario, Script
 from bench.workload import REGIONS, Install, Workload
 from keelmirror.errors import KeelError
@@ -174,6 +174,17 @@ def starved_command(rivals: int) -> None:
         f"p50 {median(waits):.1f} s, max {max(waits):.1f} s"
     )
     sys.exit(math.inf in waits)
+
+
+@target.command("resting")
+@click.option("--listeners", type=click.IntRange(2), default=667)
+@click.option("--seconds", type=click.FloatRange(2), default=10, help="Of each phase.")
+def resting_command(listeners: int, seconds: float) -> None:
+    """The share of a core that one mirror of the calm fleet uses."""
+    shares = resting.measure(listeners, seconds)
+    for name, share in shares.items():
+        row(name, f"{share:.1f}")
+    click.echo(f"resting: {[*shares.values()][-1]:.1f} % of a core")
 
 
 @target.command()
