@@ -76,3 +76,19 @@ def test_beyond_its_region_a_mirror_asks_the_nearest_first():
     far = order(url_0=0.2, replica_0=0.2, replica_1=0.1, replica_2=0.03)
     assert far == ["replica-2", "replica-1", "url-0", "replica-0"]
     assert order(url_0=0.035)[0] == "url-0", "which spares the replicas, and is hardly further"
+
+
+def test_the_relays_of_a_region_without_a_replica_follow_the_two_nearest():
+    mirrors = fleet(8, 2)
+    relays = [it for it in (ranks_of(me, mirrors) for me in mirrors[1::2]) if not it.relays]
+
+    def followed(*round_trips):
+        for ranks, error in zip(relays, (0.001, -0.001), strict=True):
+            measured = {f"replica-{n}": it + n * error for n, it in enumerate(round_trips) if it}
+            ranks.note_round_trips(measured)
+        return {ranks.feeds[0][0] for ranks in relays}
+
+    assert followed(None, 0.2, 0.1) == {"replica-1", "replica-2"}
+    assert followed(0.03, 0.07, 0.2) == {"replica-0", "replica-1"}
+    assert followed(0.03, 0.2, 0.07) == {"replica-0", "replica-2"}
+    assert followed(0.2, 0.03, 0.03) == {"replica-1", "replica-2"}  # though they measure otherwise

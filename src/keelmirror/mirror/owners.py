@@ -8,6 +8,7 @@ no circle either, and they end at a mirror that reaches a replica.
 """
 
 import logging
+import math
 from collections.abc import Mapping, Sequence
 from hashlib import sha256
 from itertools import chain, zip_longest
@@ -96,7 +97,9 @@ class Owners:
         self._me = me.url
         self._local = [peer for peer in mirrors if peer.region == me.region]
         self._home = [peer for peer in mirrors if peer.region == home != me.region]
-        self._choose_feeds()
+        relays = owners(self._local, RELAY_SHARD)
+        self.relays = [] if self._me in relays else relays
+        self.has_followers = not self.relays and len(self._local) > OWNERS
         self.informants = set(self.relays) or self._informants_of_relay(mirrors)
         self._owners = [owners(self._local, shard) for shard in range(SHARDS)]
         self._home_owners = [owners(self._home, shard) for shard in range(SHARDS)]
@@ -111,6 +114,7 @@ class Owners:
         self._round_trips = known | {peer.url: to_home for peer in self._home}
         self._routes: dict[int, list[Source]] = {}
         self._origin = [Source(url) for url in self._nearest_first(self.replicas)]
+        self._choose_feeds()
 
     def round_trip(self, url: str) -> float:
         """In seconds. It is 0 within the region, and where it is not known."""
@@ -143,22 +147,29 @@ class Owners:
         return urls - {self._me}
 
     def _choose_feeds(self) -> None:
-        """The sources of each of two feeds, in order, and the relays that this mirror is behind."""
+        """The sources of each of two feeds, in order."""
         relays, replicas = owners(self._local, RELAY_SHARD), self.replicas
         peers = sorted(self.peers, key=lambda url: url not in relays) or replicas[1:]
-        self.relays = [] if self._me in relays else relays
-        self.has_followers = not self.relays and len(self._local) > OWNERS
         if self.relays:
             self.feeds = [relays[0], *replicas], [relays[1], *peers[OWNERS:]]
             return
         if self.has_followers or not self.near.issuperset(replicas):
-            # One takes the region's own replica, and never both the same.
-            ranked = sorted(
-                replicas, key=lambda url: (url not in self.near, _score(relays[0], url))
-            )
+            # One takes the nearest replica, and never both the same.
+            ranked = sorted(replicas, key=lambda url: _score(relays[0], url))
+            ranked = self._by_distance(ranked)
             turn = relays.index(self._me) % len(ranked)
             replicas = ranked[turn:] + ranked[:turn]
         self.feeds = replicas, peers
+
+    def _by_distance(self, replicas: list[str]) -> list[str]:
+        """Those that are about equally far keep their order, so that both relays agree on it."""
+        far = {it: self._measured.get(it, math.inf) for it in replicas if it not in self.near}
+        ranked = [it for it in replicas if it in self.near]
+        while far:
+            limit = min(far.values()) + NEARER_SECONDS
+            ranked += (it for it, seconds in far.items() if seconds <= limit)
+            far = {it: seconds for it, seconds in far.items() if seconds > limit}
+        return ranked
 
     def _route(self, shard: int) -> list[Source]:
         above = self.owners_above(bytes([shard]))
