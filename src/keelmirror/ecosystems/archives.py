@@ -4,6 +4,7 @@ import os
 from collections.abc import Iterable, Iterator
 from functools import cache
 from hashlib import sha256
+from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -103,7 +104,7 @@ def find_archives(paths: Iterable[Path | str]) -> list[Path]:
     found: list[Path] = []
     for path in map(Path, paths):
         if path.is_dir():
-            if not (inside := sorted(filter(_is_archive, walk(path)))):
+            if not (inside := sorted(filter(_is_archive, walk(path)), key=attrgetter("parts"))):
                 raise UsageError(f"{path} holds no archive ({', '.join(SUFFIXES)})")
             found += inside
         elif path.is_file():
@@ -131,8 +132,9 @@ def walk(folder: Path) -> Iterator[Path]:
     for parent, folders, names in os.walk(folder, onerror=fail):
         # Hidden things are never meant: `.venv`, `.git`, and the `._NAME` files of macOS.
         folders[:] = [name for name in folders if name[0] != "." and name != "node_modules"]
-        yield from filter(Path.is_symlink, (Path(parent, name) for name in folders))
-        yield from (Path(parent, name) for name in names if name[0] != ".")
+        inside = Path(parent).joinpath
+        yield from filter(Path.is_symlink, map(inside, folders))
+        yield from (inside(name) for name in names if name[0] != ".")
 
 
 def _is_archive(path: Path) -> bool:

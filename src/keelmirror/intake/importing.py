@@ -33,16 +33,19 @@ from keelmirror.intake.reconcile import notice_of
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Trouble, Web, shown
-from keelmirror.intake.work import Flights, ProcessPool
+from keelmirror.intake.work import MAX_WORKERS, Flights, ProcessPool
 from keelmirror.node.lanes import each
+from keelmirror.node.process import collect_by_the_clock
 from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Project, Release, State
 from keelmirror.wire.writes import ENTRY_FILES, AnyOp, Notice, Outcome, Publish, PublishBeside, Tag
 
 PROJECTS_AT_ONCE = 32
 FILES_AT_ONCE = 8  # of each project
-FOLDER_BATCH = 200
+FOLDER_BATCH, BATCHES_AT_ONCE = 1000, 6
 REMEMBERED_SECONDS = 60  # whether a project is internal, and whether the leader is whole
 MOST_PROJECTS = 200_000  # more means a public registry, which is an upstream and not an import
+
+_Made = list[tuple[InspectedArchive, Path | bytes]]
 
 
 @dataclass
@@ -128,16 +131,17 @@ class Importer:
         self.report.problems += found.lost(only)
         paths = list(found.files)
         batches = (paths[at : at + FOLDER_BATCH] for at in range(0, len(paths), FOLDER_BATCH))
-        await each(batches, partial(self._some_files, found, only), 3)
+        await each(batches, partial(self._some_files, found, only), BATCHES_AT_ONCE)
         lacking = (it for it in names if self._met.isdisjoint(_projects([it])))
         self.report.problems += (f"{it[:200]}: the folders have no package of it" for it in lacking)
 
     async def _some_files(self, listed: Found, only: set[Target], paths: Sequence[Path]) -> None:
         packages: list[tuple[Path, InspectedArchive, Path | bytes]] = []
 
-        async def read(path: Path) -> None:
+        async def take(path: Path, made: _Made | KeelError) -> None:
             async with self._attempt(path.name):
-                made = await self._workers.run(files_from, path)
+                if isinstance(made, KeelError):
+                    raise made
                 file = Target.of(made[0][0].entry)
                 if only and file.whole not in only:
                     return
@@ -164,7 +168,9 @@ class Importer:
                     return self._skip(package.entry)
                 return await self._publish(package, content)
 
-        await each(paths, read, len(paths))
+        read = await self._read(paths)
+        for path in paths:
+            await take(path, read[path])
         targets = [Target.of(package.entry) for _, package, _ in packages]
         versions = versions_by_project(package.entry for _, package, _ in packages)
         found = await self._client.lookup(targets, from_upstream=False) if targets else []
@@ -174,6 +180,21 @@ class Importer:
         ]
         lost = await self._lost([it for same in there for it in same])
         await each(range(len(packages)), send, len(paths))
+
+    async def _read(self, paths: Sequence[Path]) -> dict[Path, _Made | KeelError]:
+        """One job for each worker, since a job costs as much as reading a small archive."""
+        read: dict[Path, _Made | KeelError] = {}
+
+        async def share(some: Sequence[Path]) -> None:
+            try:
+                results = await self._workers.run(_files_from_each, [*map(str, some)])
+                read.update(zip(some, results, strict=True))
+            except KeelError as error:
+                read.update(dict.fromkeys(some, error))
+
+        count = min(MAX_WORKERS, len(paths))
+        await each((paths[at::count] for at in range(count)), share, count)
+        return read
 
     async def _is_internal(self, project: Target) -> bool:
         async def look_up() -> bool:
@@ -295,6 +316,16 @@ class Importer:
         }
 
 
+def _files_from_each(paths: Sequence[str]) -> list[_Made | KeelError]:
+    results: list[_Made | KeelError] = []
+    for path in paths:
+        try:
+            results.append(files_from(Path(path)))
+        except KeelError as error:
+            results.append(KeelError(str(error)))  # its traceback would keep what was read
+    return results
+
+
 def _matches(remote: Remote, old: Entry, others: Mapping[str, str]) -> bool:
     """Whether it needs no download. A revoked file is compared only if that takes none."""
     known = {**others, "sha256": old.digest.hex()}
@@ -346,6 +377,7 @@ async def run_import(
     async with AsyncExitStack() as stack:
         stack.callback(workers.close)
         stack.callback(asyncio.create_task(saver.run()).cancel)
+        stack.callback(asyncio.create_task(collect_by_the_clock()).cancel)
         await client.refresh(current=True)
         await importer.files(found, () if source else names)
         if source:

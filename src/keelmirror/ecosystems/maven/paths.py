@@ -1,5 +1,6 @@
 """Where a repository has each file, and which files in a folder belong together."""
 
+import os
 import re
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
@@ -103,13 +104,11 @@ def _continues(stem: str, filename: str) -> bool:
 
 def pom_beside(path: Path) -> Path | None:
     """That of a file's release: the one with the longest name, since `-rc1` is no classifier."""
-    name = path.name
+    folder = str(path).removesuffix(name := path.name)
     for mark in reversed(list(re.finditer("[-.]", name))):
         stem = name[: mark.start()]
-        if "-" in stem and _continues(stem, name):
-            with suppress(OSError):  # such as too long a name
-                if (pom := path.with_name(f"{stem}.pom")).is_file():
-                    return pom
+        if "-" in stem and _continues(stem, name) and os.path.isfile(f"{folder}{stem}.pom"):
+            return path.with_name(f"{stem}.pom")
     return None
 
 
