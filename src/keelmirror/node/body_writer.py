@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -48,6 +49,22 @@ def pieces(parts: Parts, step: int) -> Iterator[Parts]:
         short.append(part)
         room -= size
     yield [*piece, b"".join(short)]
+
+
+@contextmanager
+def corked(request: web.Request) -> Iterator[None]:
+    """Meanwhile only full packets leave, so the reader is woken less often."""
+
+    def cork(value: bool) -> None:
+        if request.transport and (connection := request.transport.get_extra_info("socket")):
+            with suppress(OSError):
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, value)
+
+    cork(True)
+    try:
+        yield
+    finally:
+        cork(False)
 
 
 def _some(count: int) -> int:

@@ -43,7 +43,8 @@ class CallerQueue(Generic[T]):
             self._new.append((since, caller))
 
     def longest_wait(self, now: float) -> float:
-        return now - min((each[0][0] for each in (self._new, self._backlog) if each), default=now)
+        new, backlog = self._new, self._backlog
+        return now - min(new[0][0] if new else now, backlog[0][0] if backlog else now)
 
     def take_next(self, now: float) -> T | None:
         while self._new and self._new[0][0] < now - NEW_SECONDS:

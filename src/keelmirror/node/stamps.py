@@ -32,6 +32,7 @@ class StampCollector:
     def __init__(self, caller: Caller, root: Callable[[], Root], max_age: float) -> None:
         self.on_bound: Callable[[Bound], None] = lambda bound: None
         self._took: dict[str, float] = {}  # the seconds of each node's last answer
+        self._usual = 0.0  # their median
         self._caller, self._root, self._allowance = caller, root, beats.allowance_ms(max_age)
         self._open: Counter[str] = Counter()
         self._calls: set[asyncio.Task[Time | None]] = set()
@@ -53,7 +54,7 @@ class StampCollector:
 
     def stretched(self, seconds: float) -> float:
         """A deadline, or a later one while most nodes that answer do so slowly."""
-        return min(max(seconds, 4 * median_low(self._took.values() or [0])), MOST_PATIENCE)
+        return min(max(seconds, 4 * self._usual), MOST_PATIENCE)
 
     async def call(self, url: str, path: str, nonce: bytes) -> Time | None:
         """One node's answer, unchecked."""
@@ -76,6 +77,7 @@ class StampCollector:
             return None
         finally:
             self._open[url] -= 1
+            self._usual = median_low(self._took.values() or [0])
 
     async def collect(
         self, urls: Iterable[str], nonce: bytes, *, nearby: bool = False

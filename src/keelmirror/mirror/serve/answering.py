@@ -18,7 +18,7 @@ from keelmirror.mirror.serve.admission import Admission
 from keelmirror.mirror.serve.oldest_client import require_release
 from keelmirror.mirror.serve.proof_cache import ProofCache, check_size
 from keelmirror.mirror.serve.pushing import Heads
-from keelmirror.node.body_writer import BodyWriter
+from keelmirror.node.body_writer import BodyWriter, corked
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.metrics import ANSWER_WAIT, DENIED, DOWNLOADS
 from keelmirror.node.server import GRANT, read_message, require_format
@@ -36,9 +36,24 @@ CACHED_FRAMES = 150_000
 NIL = msgspec.Raw(encode(None))
 
 
-async def _send_when_ready(body_writer: BodyWriter, part: Awaitable[bytes]) -> None:
-    with suppress(ConnectionError):
-        body_writer.interject(await part)
+class _Interjection:
+    """A frame that goes out as soon as it is ready, or else in one write with the answer's end."""
+
+    def __init__(self, body_writer: BodyWriter, part: asyncio.Task[bytes] | None) -> None:
+        self._body_writer, self._unsent = body_writer, part
+        if part:
+            part.add_done_callback(self._send)
+
+    def _send(self, part: asyncio.Task[bytes]) -> None:
+        if self._unsent and not (part.cancelled() or part.exception()):
+            self._unsent = None
+            with suppress(ConnectionError):
+                self._body_writer.interject(part.result())
+
+    def withdraw(self) -> asyncio.Task[bytes] | None:
+        """Unless it has been sent."""
+        unsent, self._unsent = self._unsent, None
+        return unsent
 
 
 class Answerer:
@@ -122,7 +137,7 @@ class Answerer:
         return self._heads.frame(beat, ask.known)
 
     async def _answer(
-        self, request: web.Request, ask: Ask, timing: Awaitable[bytes] | None
+        self, request: web.Request, ask: Ask, timing: asyncio.Task[bytes] | None
     ) -> web.StreamResponse:
         view = self._signed_catalog.view()
         opening = [self._head(view, ask)]
@@ -138,28 +153,27 @@ class Answerer:
         del view, proof  # a slow reader must not keep a version of the catalog open
         self._access_log.note(request, ask.machine, digests)
 
-        await (response := web.StreamResponse(headers=self._headers())).prepare(request)
-        body_writer = BodyWriter(request, response)
-        await body_writer.send(opening)
+        with corked(request):
+            await (response := web.StreamResponse(headers=self._headers())).prepare(request)
+            body_writer = BodyWriter(request, response)
+            await body_writer.send(opening)
         del opening
-        telling = asyncio.create_task(_send_when_ready(body_writer, timing)) if timing else None
+        telling = _Interjection(body_writer, timing)
         try:
             if ask.recheck:
                 await self._guarded.recheck(digests)
-            await self._send_files(body_writer, version, digests)
-            if telling:
-                await telling
+            await self._send_files(request, body_writer, version, digests)
         finally:
-            if telling:
-                telling.cancel()
-        await response.write_eof(END)
+            timing = telling.withdraw()
+        await response.write_eof(await timing + END if timing else END)
         return response
 
     async def _send_files(
-        self, body_writer: BodyWriter, version: int, digests: list[bytes]
+        self, request: web.Request, body_writer: BodyWriter, version: int, digests: list[bytes]
     ) -> None:
         here, parts, lacking = self._local(digests)
-        await self._service.send(body_writer, version, here, parts)
+        with corked(request):
+            await self._service.send(body_writer, version, here, parts)
         del parts  # views would keep an evicted pack on disk while misses are awaited
         if lacking:
             await self._service.send_fetched(body_writer, version, lacking)

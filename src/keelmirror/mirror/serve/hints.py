@@ -90,15 +90,18 @@ class HintResponder:
             if told != (told := self.hint()):
                 on_change()
 
-    def hint(self) -> Hint:
+    def is_busy(self) -> bool:
+        return self._busy or self._has_queue()
+
+    def hint(self, load: int = 0) -> Hint:
         beat, has_time = self._catalog.beat, time.monotonic() - self._reached < 2 * self._period
         keys, index = (beat.says.keys, beat.says.index) if beat else (0, 0)
-        return Hint(keys, index, has_time, self._has_signers(), self._busy or self._has_queue())
+        return Hint(keys, index, has_time, self._has_signers(), self.is_busy(), load)
 
     def give_hint(self) -> Hint:
-        if not (hint := self.hint()).has_time:
+        if not (hint := self.hint(DOWNLOADS.total())).has_time:
             self._doubted.set()
-        return hint._replace(load=DOWNLOADS.total())
+        return hint
 
     def _answer(self, sock: socket.socket) -> None:
         hint = self.give_hint()
