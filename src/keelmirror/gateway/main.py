@@ -56,7 +56,7 @@ def run(settings: Settings, count: int, started: Callable[[], None]) -> None:
     """Until SIGTERM or SIGINT."""
     logging.basicConfig(level=logging.INFO, format=LOG_FORMAT)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    workers, figures = list[_Worker](), metrics.share()
+    workers, figures = list[_Worker](), metrics.share(count)
     try:
         with suppress(KeyboardInterrupt):
             workers.extend(_Worker(settings, figures, at) for at in range(count))

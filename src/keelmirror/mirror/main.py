@@ -129,8 +129,8 @@ class Mirror:
 
     async def _prefetch(self) -> None:
         pause = min(PREFETCH_SECONDS, period(self._catalog_writer.config.max_age))
-        caller, ranks, hint = self._caller, self._ranks, self._hints.hint
-        prefetcher = Prefetcher(self._guarded, caller, ranks, self, lambda: hint().busy)
+        caller, ranks = self._caller, self._ranks
+        prefetcher = Prefetcher(self._guarded, caller, ranks, self, self._hints.is_busy)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._popularity.follow(caller, ranks, pause, prefetcher.want))
             group.create_task(prefetcher.follow_catalog(pause))
@@ -179,7 +179,7 @@ class Mirror:
                     self._front.installs.tend,
                     self._prefetch,
                     partial(self._guarded.scrub, self._refetch),
-                    partial(repair, self._guarded, self._caller, self._ranks),
+                    partial(repair, self._guarded, self._caller, self._ranks, self._hints.is_busy),
                 ):
                     group.create_task(outlast_exhaustion(later))
         finally:

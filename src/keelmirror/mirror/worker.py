@@ -83,7 +83,7 @@ class Workers:
     async def run(self) -> None:
         if not self.count:
             return
-        shared = metrics.share()
+        shared = metrics.share(self.count + 1)
         try:
             async with asyncio.TaskGroup() as group:
                 for row in range(1, self.count + 1):

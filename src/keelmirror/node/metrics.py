@@ -14,12 +14,10 @@ from itertools import accumulate
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 
 ROW = 128  # figures
-MAX_PROCESSES = 1024
 WAITS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0)
-_BYTES = 8 * ROW * MAX_PROCESSES
 
 _all: list["Metric"] = []
-_table = memoryview(bytearray(_BYTES)).cast("q")
+_table = memoryview(bytearray(8 * ROW)).cast("q")
 _row = _table[:ROW]
 
 
@@ -115,11 +113,11 @@ def note_status(status: int) -> None:
         _REFUSED.of[cause].inc()
 
 
-def share() -> int:
+def share(processes: int) -> int:
     """Move the figures to shared memory, and return its descriptor for workers to `join`."""
     with tempfile.TemporaryFile(dir="/dev/shm") as file:
         fd = os.dup(file.fileno())
-    os.write(fd, _table)
+    os.write(fd, bytes(_row).ljust(8 * ROW * processes, b"\0"))
     _use(fd, 0)
     return fd
 
@@ -134,7 +132,7 @@ def join(fd: int, row: int) -> None:
 
 def _use(fd: int, row: int) -> None:
     global _table, _row
-    _table = memoryview(mmap.mmap(fd, _BYTES)).cast("q")
+    _table = memoryview(mmap.mmap(fd, 0)).cast("q")
     _row = _table[row * ROW : (row + 1) * ROW]
 
 

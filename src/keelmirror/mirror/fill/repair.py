@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 
@@ -33,12 +34,14 @@ async def serve_holdings(store: BlobStore, request: web.Request) -> web.Response
     raise web.HTTPServiceUnavailable(text="the disk is failing")
 
 
-async def repair(guarded: GuardedBlobStore, caller: Caller, ranks: Owners) -> None:
+async def repair(
+    guarded: GuardedBlobStore, caller: Caller, ranks: Owners, is_busy: Callable[[], bool]
+) -> None:
     """Walk through each partner's digests again and again, a run at a time."""
     cursors: dict[str, bytes] = {}
     period = beats.period(guarded.signed_catalog.config.max_age)
     for turn in count():
-        if not ranks.partners:
+        if not ranks.partners or is_busy():
             await asyncio.sleep(period)
             continue
         url, copied = list(ranks.partners)[turn % len(ranks.partners)], False
