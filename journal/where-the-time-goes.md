@@ -163,3 +163,9 @@ and 622 of its valid installs were refused before the beat expired. The checker 
 ## Before the third run
 
 One machine gives 1.2 dials for a calm install, and the virtual machines gave 2.4. So four of them, with the load that each has in the fleet, are to answer: which dials are those?
+
+The whole fleet is then to answer three questions, which need its 48 clients' machines and 120 mirrors:
+
+1. What is left of p99, calm and under each fault, now that a calm install dials once? How much of it is what the hosts withhold?
+2. Is the new client faster than 2787d8f7's, in the same seconds on the same machines?
+3. Does an overload of the clients' machines still collapse, and are waits normal 10 s after it?
