@@ -13,6 +13,7 @@ from keelmirror.client.selection.endpoints import SUSPECT_SECONDS, Endpoint
 from keelmirror.client.selection.jobs import Attempt, Job
 
 GRACE = 0.25  # seconds of silence that a miss or a queue explains
+OPENING_GRACE = 0.1  # and where neither does: within the beat and proof of a mirror that has room
 HEDGE_GROWTH, LONGEST_HEDGE = 0.5, 1.0  # a later attempt gets this share of the silence before it
 SETUP = 0.02  # seconds that starting elsewhere takes, besides round trips
 FIRST_WINDOW = 14_600
@@ -92,13 +93,20 @@ class Estimates:
         soon = SETUP + 3 * self.round_trip(attempt.place)
         return now - attempt.heard >= (min(soon, GRACE) if self.eager else GRACE)
 
+    def grace(self, attempt: Attempt, now: float) -> float:
+        place = attempt.place
+        has_room = place.load() < CROWD and not place.is_busy(now)
+        is_due = self.eager and attempt.stream and attempt.is_opening and has_room
+        return OPENING_GRACE if is_due else GRACE
+
     def stall(self, attempt: Attempt, rival: Endpoint | None, longest: float, now: float) -> float:
         """For how much longer it is likely to be silent, if the job's `longest` silence is so.
 
         A `rival` that has just answered shows that hints get through, and what a well mirror says.
         """
         place, quiet = attempt.place, now - attempt.heard
-        allowed = max(GRACE, min(HEDGE_GROWTH * (longest - quiet), LONGEST_HEDGE))
+        earned = min(HEDGE_GROWTH * (longest - quiet), LONGEST_HEDGE)
+        allowed = max(self.grace(attempt, now), earned)
         travel = self.round_trip(place) * (1 if attempt.stream else 3)
         seconds = longest if quiet >= allowed + travel else 0
         if rival and (self.eager or quiet >= GRACE):

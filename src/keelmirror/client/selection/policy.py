@@ -181,7 +181,8 @@ class Policy:
         attempt.heard = min(now, attempt.heard + (late if is_own else core_wait))
         is_slow = estimates.is_slow(self._job, self._left, attempt, None, now)
         self.is_troubled |= is_slow or estimates.is_quiet(attempt, now)
-        if is_slow or (now - attempt.heard >= GRACE and attempt.place.mute_for(now) < GRACE / 2):
+        grace = estimates.grace(attempt, now)
+        if is_slow or (now - attempt.heard >= grace and attempt.place.mute_for(now) < grace / 2):
             since = attempt.started if is_slow else attempt.heard
             estimates.note_lost(attempt.place, now - since, now)
 
