@@ -21,6 +21,7 @@ from bench.client.tracing import Mark, Tracer, mark
 from bench.history import Trace
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.client.client import Client
+from keelmirror.client.reports import Outbox, package_of, reports_of, stopped_among
 from keelmirror.client.selection.early import connect_for_install
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.targets import Target
@@ -29,6 +30,7 @@ from keelmirror.install.tuning import tune_process
 
 # A real command makes its first request while it loads and plans, which takes this or more.
 READING_SECONDS = 0.1
+REPORT_SECONDS = 1  # after the verdict. A real command leaves most of this wait to its agent
 
 
 @dataclass(frozen=True)
@@ -105,6 +107,10 @@ async def install(
         result.version, result.refusals = refused.version, refused.refusals
     result.last_mark = mark()
     result.ended, result.metadata_bytes = result.last_mark.wall, client.metadata_bytes
+    packages = [] if result.refusals else [package_of(it, it.digest) for it in receiver.entries]
+    stopped = stopped_among(result.refusals)
+    reports = reports_of(client.link, home, {}, result.began, packages, refused=stopped)
+    await Outbox(client.link).send(reports, REPORT_SECONDS)
     receiver.save()
     result.digests = [] if result.refusals else receiver.digests()
     result.own_cpu = receiver.cpu

@@ -36,7 +36,7 @@ class HashingReceiver:
         self._new: Stored = {}
         self._unhashed: list[Arrival] = []
         self._unhashed_bytes = 0
-        self._entries: list[Entry] = []
+        self.entries: list[Entry] = []
         self.cpu = 0.0  # seconds of this work, which is not the product's
 
     def progress(self, files: int, size: int, /) -> None:
@@ -55,7 +55,7 @@ class HashingReceiver:
             self._hash()
 
     async def prepare(self, files: Sequence[Sequence[Entry]]) -> None:
-        self._entries = [entry for entries in files for entry in entries]
+        self.entries = [entry for entries in files for entry in entries]
 
     def erase(self, digests: Sequence[bytes]) -> None:
         """Nothing is erased, so the verdict alone has to keep a stored file out."""
@@ -85,4 +85,4 @@ class HashingReceiver:
 
     def digests(self) -> list[bytes]:
         """Of the bytes that came for each file, in order."""
-        return [self._stored[entry.digest][1] for entry in self._entries]
+        return [self._stored[entry.digest][1] for entry in self.entries]

@@ -9,7 +9,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from keelmirror import native
+from keelmirror.authority.rules import overlay, steps
 from keelmirror.authority.rules.steps import Objection
+from keelmirror.ecosystems import targets as naming
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify import leaves
 from keelmirror.verify.records import DOUBT_BYTES
@@ -32,6 +35,8 @@ def one_bit_keys():
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(leaves, "_hash", weak)
+        for module in (leaves, naming, steps, overlay):  # its C twin has a hash of its own
+            patch.setattr(module, "file_key", native.PLAIN["file_key"])
         leaves.project_prefix.cache_clear()
         try:
             yield

@@ -34,6 +34,12 @@ def test_the_slowest_cold_install_keeps_to_the_target_for_few_handshakes(name, s
     assert outcome.counts["handshakes"] < handshakes * outcome.counts["installs"]
 
 
+@pytest.mark.parametrize("name", ["region-slow", "region-stalled"])
+def test_a_pause_within_a_proof_is_not_waited_out_as_a_miss_is(name):
+    outcome = simulate(workload_of(name, 2, **SMALL), Hardware(), 2)
+    assert max(it.seconds for it in outcome.waits) < 1
+
+
 def test_a_crowd_spreads_over_the_other_regions():
     size = SMALL | {"mirrors": 24, "files_per_s": 1500}
     outcome = simulate(workload_of("burst", 2, **size), Hardware(), 2)

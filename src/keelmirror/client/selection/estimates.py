@@ -19,6 +19,7 @@ SETUP = 0.02  # seconds that starting elsewhere takes, besides round trips
 FIRST_WINDOW = 14_600
 OPENING_TRIPS = 10  # until a new connection's window no longer sets its pace
 LIKELY_PACE = 8 << 20  # bytes a second of an idle mirror, unless this client has seen more
+FEW = 8  # other downloads, which leave a mirror room
 CROWD = 16  # other downloads, beside which one is taken to get half of that pace
 CROWDED = 48  # and from which on many other machines are leaving too
 DOWNLOAD_SECONDS = 0.005  # that each of them delays a new one
@@ -95,7 +96,7 @@ class Estimates:
 
     def grace(self, attempt: Attempt, now: float) -> float:
         place = attempt.place
-        has_room = place.load() < CROWD and not place.is_busy(now)
+        has_room = place.load() < FEW and not place.is_busy(now)
         is_due = self.eager and attempt.stream and attempt.is_opening and has_room
         return OPENING_GRACE if is_due else GRACE
 
