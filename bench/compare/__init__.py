@@ -7,6 +7,7 @@ import click
 # Each comparison is a click command of the same name in a module of this package.
 MODULES = {
     "bulk": "bulk",
+    "deleting": "bulk",
     "large": "large",
     "install": "installing",
     "writes": "writes",

@@ -1,4 +1,4 @@
-"""Importing a large catalog, and then revoking a part of it in one call."""
+"""Importing a large catalog, and then revoking or deleting a part of it in one call."""
 
 import asyncio
 import multiprocessing
@@ -6,7 +6,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, redirect_stdout, suppress
 from functools import partial
@@ -113,6 +113,58 @@ def bulk(
                 _revoke_both_ways(cluster, Random(seed).sample(_FILES, 2 * revocations), rewrite)
         finally:
             shutil.rmtree(keep / "live")
+
+
+@click.command()
+@click.option("--versions", default=2_000_000)
+@click.option("--deletions", default=150_000, help="Versions, by name and then of one project.")
+@click.option("--seed", type=int, help="By default a new one.")
+@cluster_options
+def deleting(
+    versions: int, deletions: int, seed: int | None, replicas: int, mirrors: int, folder: str
+) -> None:
+    """Time `keel delete`, `keel prune` and the freeing, with urgent revocations behind them."""
+    _generate(versions, seed := Random().randrange(1 << 30) if seed is None else seed)
+    with new_cluster(folder, replicas, mirrors) as cluster:
+        _import(cluster, seed)
+        by_version = {str(target_of(file).release): file for file in _FILES}
+        names = Random(seed).sample(list(by_version), deletions)
+        (listed := cluster.base / "targets.txt").write_text("\n".join(names))
+        keel = partial(cluster.keel, timeout=900)
+        _time_beside_urgent(cluster, "all listed", lambda: keel("list"))
+        _time_beside_urgent(
+            cluster, f"{deletions:,} deleted", lambda: keel("delete", "--yes", "--from", listed)
+        )
+        deleted = [by_version[it] for it in names]
+        _check_state(cluster.data(cluster.names()[-1]), deleted, State.DELETED)
+
+        builds = [authority.upload("nightly", str(n), size=20) for n in range(deletions + 1)]
+        for at in range(0, len(builds), 50_000):
+            authority.publish(cluster, builds[at : at + 50_000])
+        words = "prune", "pypi/nightly", "--keep=1", "--yes"
+        _time_beside_urgent(cluster, f"{deletions:,} of one project pruned", lambda: keel(*words))
+
+        def free() -> None:
+            keel("admin", "keep-deleted", "0", "--dir", cluster.folder)
+            for name in cluster.names("authority"):
+                with authority.stored(cluster, name) as store:
+                    while len(store.missing(digests)) < len(digests):
+                        time.sleep(2)
+
+        digests = [it.entry.digest for it in builds[:-1]] + [it.digest() for it in deleted]
+        _time_beside_urgent(cluster, "both erased on every replica", free)
+
+
+def _time_beside_urgent(cluster: Any, what: str, work: Callable[[], object]) -> None:
+    _settle(cluster)
+    with ThreadPoolExecutor(1) as thread, peak_memory(cluster) as peak:
+        began, running = time.monotonic(), thread.submit(work)
+        waits = asyncio.run(_urgent_waits(cluster.admin_config, running))
+        running.result()
+        seconds = time.monotonic() - began
+    _settle(cluster)
+    waited = f"{len(waits)} urgent ones waited {spread(waits, 2)} s"
+    row(what, f"{seconds:.1f} s", waited, f"{max(peak)} MB")
 
 
 def _generate(versions: int, seed: int) -> None:

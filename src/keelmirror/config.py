@@ -44,6 +44,7 @@ INTAKES_SETTING = "intakes"
 MOVES_SETTING = "moves"
 Moves = dict[str, tuple[str, ...]]
 DATE_SUFFIX = ".dated"  # after a setting's name: when it was decided, in milliseconds
+KEEP_DELETED_SETTING = "keep-deleted"  # for how many seconds a deleted file's bytes stay
 SECOND_PERSON_SETTING = "second-person"  # how much one token may revoke alone in a day, or null
 
 
@@ -148,6 +149,7 @@ class StoreConfig(Section, frozen=True):
     # Set it where one address serves several, as Google's does.
     # See journal/bugs/store-two-buckets-one-server.md.
     many_regions: bool = False
+    capacity: Annotated[int, msgspec.Meta(ge=0)] = 0  # in bytes, if it has a limit: for an alert
 
     @property
     def place(self) -> str:

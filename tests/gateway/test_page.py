@@ -206,6 +206,13 @@ def test_a_version_that_bundles_a_stopped_one_is_not_called_allowed(site, tmp_pa
     expect(page.locator("#package .reason")).to_contain_text("pkg:npm/wrapped@1.0.0")
 
 
+def test_a_deleted_version_is_not_called_allowed(site, tmp_path):
+    site.cluster.publish(*(npm_tarball(tmp_path, "cleaned", it) for it in ("1.0.0", "2.0.0")))
+    site.cluster.keel("delete", "--yes", "pkg:npm/cleaned@2.0.0")
+    page = opened(site, "#target=pkg:npm/cleaned")
+    assert versions(page) == {"2.0.0": "deleted", "1.0.0": "allowed"}
+
+
 def test_an_upstreams_versions_say_which_are_too_new_and_a_look_admits_none(site):
     now = datetime.now(UTC).isoformat()
     site.upstream.add_npm("public", "1.0.0")

@@ -212,7 +212,7 @@ def test_the_files_of_two_upstreams_never_meet_under_one_name(catalog):
     for op in (Take(file("2.0.0"), "team"), Describe("npm", "lib", {}, {}, "team")):
         with pytest.raises(Objection, match="another upstream"):
             write(catalog, op)
-    write(catalog, Take(replace(seen("1.0.0"), dropped=True)))
+    write(catalog, Take(replace(seen("1.0.0"), gone=True)))
     write(catalog, Take(file("2.0.0"), "team"))
     with pytest.raises(Objection, match="another upstream"):
         write(catalog, Take(file("3.0.0")))

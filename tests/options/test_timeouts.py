@@ -17,6 +17,8 @@ UNKNOWN_FATE = 1, f"no progress for {SECONDS} s"
 # The arguments, the exit code and part of the message.
 CLIENTS = {
     "fetch": (f"{TARGET} --to out", 4, "no answer in time"),
+    "delete": (f"{TARGET} --yes", 1, "no replica answers"),
+    "prune": ("pypi --keep 1 --yes", 1, "no replica answers"),
     "list": ("", 1, "no node can list the projects"),
     "check": ("requirements.txt", 4, "no answer in time"),
     "publish": ("dist", *UNKNOWN_FATE),
@@ -31,6 +33,7 @@ CLIENTS = {
     "vouch": ("a1", 1, "cannot vouch for a1"),
 }
 CHANGES = {
+    "admin keep-deleted": ("0", *UNKNOWN_FATE),
     "admin renew-root": ("", *UNKNOWN_FATE),
     "admin finish-upgrade": ("", *UNKNOWN_FATE),
     "admin take-over": ("", *UNKNOWN_FATE),

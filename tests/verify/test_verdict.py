@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import (
+    Deletion,
     Entry,
     HeldBytes,
     Hold,
@@ -110,9 +111,9 @@ def test_the_short_way_for_one_allowed_file_agrees_with_the_long_one():
     kinds, projects, versions = ("pypi", "maven"), ("a", "b", ""), ("1.0", "1", "2")
     names, digests = ("a.whl", "a.pom"), (LISTED, OTHER, b"")
     files = [
-        Entry(*it, 1, state=state, dropped=dropped)
+        Entry(*it, 1, state=state, gone=gone)
         for it in product(kinds, projects, versions[:1], names, digests[::2])
-        for state, dropped in product(list(State)[:4], (False, True))
+        for state, gone in product({*State} - {State.UNLISTED}, (False, True, Deletion(1)))
     ]
     for it in product(kinds, projects, (*versions, None), (*names, None), (*digests, None)):
         question, rules = Target(*it), ECOSYSTEMS[it[0]]

@@ -43,6 +43,7 @@ from keelmirror.trust.tokens import IDENTITY_SOURCE
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf
 from keelmirror.verify.records import DOUBT_BYTES
+from keelmirror.verify.verdict import as_installed
 
 
 class _Question(msgspec.Struct):
@@ -162,7 +163,7 @@ class StoredImages:
     async def _look_up(self, asked: Iterable[Target]) -> list[tuple[Target, list[Leaf]]]:
         targets = list(asked)
         found = await self._client.lookup(targets, from_upstream=False) if targets else []
-        return list(zip(targets, found, strict=True))
+        return list(zip(targets, map(as_installed, found), strict=True))
 
     async def keep_current(self, config: ClientConfig) -> None:
         """Until cancelled, so that stops are on disk before an outage.

@@ -32,6 +32,7 @@ from keelmirror.authority.review import serve_stops
 from keelmirror.authority.roster import serve_permit, serve_roster
 from keelmirror.authority.scraping import ScrapeRoutes
 from keelmirror.authority.serving import receipts
+from keelmirror.authority.serving.freeing import Eraser, Freer
 from keelmirror.authority.serving.handover import Handover
 from keelmirror.authority.serving.inventory import BlobInventory, GarbageCollector
 from keelmirror.authority.serving.receipts import Copier
@@ -44,11 +45,20 @@ from keelmirror.dashboard.routes import Dashboard
 from keelmirror.errors import Damaged, KeelError
 from keelmirror.node.audit_log import serve_log
 from keelmirror.node.feed import serve_catalog, serve_feed
+from keelmirror.node.long_answers import stream_from
 from keelmirror.node.membership import MEMBERSHIP
 from keelmirror.node.monitor import Monitor
 from keelmirror.node.process import collect_by_the_clock
 from keelmirror.node.replicas import serve_replicas
-from keelmirror.node.server import GRANT, Handler, Server, mirrors_of, read_message, reply
+from keelmirror.node.server import (
+    GRANT,
+    Handler,
+    Server,
+    mirrors_of,
+    read_message,
+    reply,
+    require_pruning,
+)
 from keelmirror.node.serving import BlobService, version_in
 from keelmirror.node.signed_catalog import (
     AUDIT_FIRST_BYTES,
@@ -64,6 +74,7 @@ from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
 from keelmirror.trust.tokens import TOKEN_SETTINGS
 from keelmirror.webhooks.notifier import Notifier
 from keelmirror.wire import incidents, messages, writes
+from keelmirror.wire.deleting import CHOICES, MAX_QUESTION, Choose
 from keelmirror.wire.http import Caller
 from keelmirror.wire.joining import JOIN
 from keelmirror.wire.members import OPEN_ROSTER, ROSTER
@@ -168,6 +179,7 @@ class Authority:
         route("POST", incidents.LOG, "audit", partial(serve_log, catalog_writer))
         route("POST", incidents.BUNDLERS, None, partial(serve_bundlers, self.origin.guarded))
         route("POST", incidents.STOPS, None, partial(serve_stops, self.origin.guarded))
+        route("POST", CHOICES, None, self._choices)
         route("POST", writes.VOUCH, "admin", self._vouch, always=True)
         replicas = partial(serve_replicas, catalog_writer, self._key)
         route("GET", REPLICAS, "read", replicas, always=True)
@@ -211,9 +223,9 @@ class Authority:
             self.origin.watch_for_stalls,
             partial(guarded.scrub, self.inventory.lost),
             partial(self.inventory.run, member.serving),
-            GarbageCollector(
-                self.origin, member.status, lambda: bool(member.epochs.former.names())
-            ).run,
+            GarbageCollector(self.origin, member.status, self._awaits_merge).run,
+            Freer(self.origin, lambda: member.sequencer, self._awaits_merge).run,
+            Eraser(self.origin, self._awaits_merge, self.inventory.lost).run,
             *self.stores.chores(),
             self._keep_auditing,
             self.notifier.run,
@@ -326,6 +338,10 @@ class Authority:
     def _key(self) -> signing.SigningKey | None:
         return self.member.signer.key(self.catalog_writer.root())
 
+    def _awaits_merge(self) -> bool:
+        """Which may name any blob here, or undo a deletion."""
+        return bool(self.member.epochs.former.names()) or is_merging(self.catalog_writer.view())
+
     def _leads(self) -> bool:
         return self.member.sequencer is not None
 
@@ -354,6 +370,14 @@ class Authority:
             raise web.HTTPConflict(text=str(error)) from None
         log.warning("%s has vouched for this replica's disk", request[GRANT].name)
         return web.Response()
+
+    async def _choices(self, request: web.Request) -> web.StreamResponse:
+        require_pruning(request)
+        ask, folder = (
+            await read_message(request, Choose, MAX_QUESTION),
+            self.catalog_writer.catalog.folder,
+        )
+        return await stream_from(request, "keelmirror.authority.serving.choosing", ask, folder)
 
     async def _leader(self, request: web.Request) -> web.Response:
         return reply(self._sequencer().lead())

@@ -165,9 +165,9 @@ class Derived:
             if type(leaf) is Entry:
                 if leaf.digest:
                     self.digests.append(leaf.digest[:DIGEST_HINT] + key)
-                    if leaf.state and leaf.state in (State.HELD, State.REVOKED):
+                    if leaf.state and (leaf.state in (State.HELD, State.REVOKED) or leaf.is_kept):
                         self.stopped.append(leaf.digest)
-                unread = leaf.origin and not leaf.inspected and leaf.state is not State.SEEN
+                unread = leaf.origin and not leaf.inspected and leaf.was_admitted
                 if leaf.bundles or unread:
                     self.bundlers.append(key)
                 for blob in (leaf.manifest, leaf.metadata):  # `attachments` is slow

@@ -49,6 +49,7 @@ from keelmirror.verify.records import Record, decode_record
 from keelmirror.verify.verdict import Question, allowed_files, verdict
 
 FORMAT_SETTING = "catalog", "format"
+_STOPPED = State.HELD, State.REVOKED
 CACHED_PENDING = 1024  # buckets
 FEW_PENDING = 16  # rows, which are not worth a place there
 
@@ -285,22 +286,33 @@ class View:
     def blob(self, digest: bytes) -> tuple[State, int] | None:
         """The verdict on some bytes, and their size. None if no node is meant to have them.
 
-        An attachment goes with its file, and is needed before that is admitted.
+        An attachment goes with its file, and is needed before that is admitted. DELETED is for
+        bytes that only replicas keep.
         """
-        stops, files = self.at(tombstone_key(digest)), []
+        stops, files, kept = self.at(tombstone_key(digest)), [], None
         for _, entry in self.indexed(digest):
             if type(entry) is not Entry:
                 if type(entry) is Project and entry.document and entry.document.digest == digest:
                     files.append(Entry("", "", "", "", digest, entry.document.size))
+            elif entry.digest == digest and entry.deletion:
+                kept = entry if entry.is_kept else kept
             elif entry.digest == digest and entry.state is not State.SEEN:
                 files.append(entry)
             elif blob := next((it for it in entry.attachments if it.digest == digest), None):
-                state = State.ALLOWED if entry.state is State.SEEN else entry.state
+                state = entry.state if entry.state in _STOPPED else State.ALLOWED
                 files.append(Entry("", "", "", "", digest, blob.size, state=state))
             if allowed_files(files[-1:]):  # a million files may share one manifest
                 break
         found = verdict(Question(digest=digest), [*stops, *files], None).state
+        is_served = files and found in (State.ALLOWED, State.HELD)
+        if kept and not is_served and not self.tombstone(digest):
+            return State.DELETED, kept.size
         return (found, files[0].size if files else 0) if files or found is State.REVOKED else None
+
+    def is_freed(self, digest: bytes) -> bool:
+        """Whether only deleted files have named these bytes, and none needs them any more."""
+        entries = (it for _, it in self.naming(digest) if digest in it.digests)
+        return not self.blob(digest) and any(it.is_freed for it in entries)
 
     # Proofs.
 

@@ -31,6 +31,8 @@ COMMANDS = {
         "hold": ("stop:hold", "Stop installs until `keel release`"),
         "release": ("stop:release", "End a hold"),
         "list": ("listing:list_projects", "Show the projects, and the space that they take"),
+        "delete": ("deleting:delete", "Take versions out and free their space, with no stop"),
+        "prune": ("deleting:prune", "Delete old versions, by count and age"),
         "login": ("login:login", "Get a short-lived token from your company's provider"),
         "logout": ("login:logout", "End it"),
         "who": ("who:who", "List the machines that fetched a file"),

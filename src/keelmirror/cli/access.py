@@ -10,10 +10,10 @@ from yarl import URL
 
 from keelmirror.cli.options import FILE, dir_option, timeout_option
 from keelmirror.cli.report import count, say
-from keelmirror.cli.token import normal_prefix
 from keelmirror.cluster.operations import operating
 from keelmirror.config import base_url, read_toml
 from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.reserving import normal_prefix
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.trust.policy import NO_OWNER, JobRule, PeopleRule, SignInPolicy
 from keelmirror.wire.calls import is_loopback, tls_context
@@ -59,6 +59,7 @@ def second_person(limit: int | None, off: bool, **where: Any) -> None:
     """Let a token revoke only LIMIT versions, files or digests a day by itself.
 
     A revocation beyond that is a hold, until a token of another name revokes the same.
+    Deletions have the same limit, and are counted apart.
     """
     if off == (limit is not None):
         raise UsageError("give either a limit or --off")
@@ -66,6 +67,20 @@ def second_person(limit: int | None, off: bool, **where: Any) -> None:
         operator.set_second_person(limit)
     amount = "anything" if limit is None else f"{count(limit, 'target')} a day"
     say(f"A token may revoke {amount} by itself.")
+
+
+@click.command("keep-deleted")
+@click.argument("seconds", type=click.IntRange(0, 1 << 32))
+@dir_option
+@timeout_option
+def keep_deleted(seconds: int, **where: Any) -> None:
+    """Free the bytes of deleted files after so many SECONDS. The default is a week.
+
+    It also applies to what is deleted already. Freed bytes are gone for good.
+    """
+    with operating(offline=None, **where) as operator:
+        operator.set_keep_deleted(seconds)
+    say(f"The bytes of deleted files are freed after {seconds:,} s.")
 
 
 def _checked(policy: SignInPolicy) -> SignInPolicy:

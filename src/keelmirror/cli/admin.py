@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 import click
 
-from keelmirror.cli.access import second_person, sign_in
+from keelmirror.cli.access import keep_deleted, second_person, sign_in
 from keelmirror.cli.finish_upgrade import finish_upgrade
 from keelmirror.cli.joining import join_token
 from keelmirror.cli.oldest_client import oldest_client
@@ -287,6 +287,7 @@ admin.add_command(finish_upgrade)
 admin.add_command(join_token)
 admin.add_command(sign_in)
 admin.add_command(oldest_client)
+admin.add_command(keep_deleted)
 admin.add_command(second_person)
 
 

@@ -80,7 +80,11 @@ def check(
             try:
                 await locked.tie()
                 await locked.resolve()
-                unknown = await Origins(client, home_path()).unknown_among(survey.packages)
+                origins = Origins(client, home_path())
+                unknown = await origins.unknown_among(survey.packages)
+                for it in origins.uncompared:
+                    cause = f"{it.pin.release} was deleted, so it is judged only by its name"
+                    survey.skipped.append(Skipped(it.place, cause))
             except Refused as error:
                 outage = error
             await locked.add_needed_files()

@@ -8,8 +8,8 @@ import uvloop
 from keelmirror.cli.options import json_option, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import count, finish, note, table
-from keelmirror.cli.token import normal_prefix
 from keelmirror.config import load_client_config
+from keelmirror.ecosystems.reserving import normal_prefix
 from keelmirror.incident.space import read_usage
 
 PREFIXES = "A PREFIX is how names start, such as npm, npm/@acme/ or pypi/acme-."
@@ -40,5 +40,7 @@ def list_projects(prefix: str | None, as_json: bool, timeout: float) -> None:
     lines.append(
         f"{count(len(rows), 'project')}, {count(versions, 'version')}, {count(size, 'byte')}."
     )
+    if deleted := sum(it.deleted_size for it in found):
+        lines.append(f"Deleted files have {count(deleted, 'more byte')}, which are not freed yet.")
     fields = [{"purl": it.purl, "versions": it.versions, "bytes": it.size} for it in projects]
-    finish(as_json, {"projects": fields}, *lines)
+    finish(as_json, {"projects": fields, "deleted_bytes": deleted}, *lines)

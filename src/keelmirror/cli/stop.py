@@ -31,14 +31,14 @@ from keelmirror.incident.review import bundlers_of
 from keelmirror.wire.writes import MAX_REASON, Outcome, Stop
 
 
-def _checked_reason(context: click.Context, option: click.Parameter, text: str) -> str:
+def checked_reason(context: click.Context, option: click.Parameter, text: str) -> str:
     if not option.required <= len(text := text.strip()) <= MAX_REASON:
         raise click.BadParameter(f"it must have between 1 and {MAX_REASON} characters")
     return text.encode(errors="replace").decode()
 
 
 reason_option = click.option(
-    "--reason", required=True, callback=_checked_reason, help="Shown to everyone who is refused."
+    "--reason", required=True, callback=checked_reason, help="Shown to everyone who is refused."
 )
 wait_option = click.option(
     "--wait", is_flag=True, help="Show it reach each region, for up to --timeout, and who lags."
@@ -161,7 +161,7 @@ def hold(
 @from_option
 @ecosystem_option
 @skip_option
-@click.option("--reason", default="", callback=_checked_reason, help="For `keel log`.")
+@click.option("--reason", default="", callback=checked_reason, help="For `keel log`.")
 @seen_option
 @wait_option
 @json_option

@@ -17,8 +17,7 @@ from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.operations import operating
 from keelmirror.cluster.tokens import Tokens, in_force
 from keelmirror.config import ClientConfig, config_path, read_toml
-from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.reserving import name_start
+from keelmirror.ecosystems.reserving import normal_prefix
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.incident.token_use import MOST_CHANGES, TokenUse, last_days_use
 from keelmirror.trust.policy import LOGIN_KINDS
@@ -49,7 +48,9 @@ def _admin_config(folder: Path) -> ClientConfig | None:
 @click.option(
     "--scope",
     "scopes",
-    type=click.Choice(["read", "audit", "publish", "revoke", "admin"], case_sensitive=False),
+    type=click.Choice(
+        ["read", "audit", "publish", "revoke", "delete", "admin"], case_sensitive=False
+    ),
     multiple=True,
     help="What it may do. Every token may read.",
 )
@@ -57,7 +58,7 @@ def _admin_config(folder: Path) -> ClientConfig | None:
     "--prefix",
     "prefixes",
     multiple=True,
-    help="What it may publish, revoke, hold and release: pypi/acme-, npm/@acme/.",
+    help="What it may publish, delete and stop: pypi/acme-, npm/@acme/.",
 )
 @click.option("--for", "seconds", type=Seconds(1, 1e9), help="Let it expire after so many seconds.")
 @click.option("--out", type=FILE, required=True, help="A new configuration file, to hold it.")
@@ -74,8 +75,10 @@ def issue(
 ) -> None:
     """Make a token, and a configuration file for its holder. It is never shown."""
     check_name(name, "token")
-    if prefixes and {"publish", "revoke"}.isdisjoint(scopes):
-        raise UsageError("--prefix limits writes, so it needs --scope publish or --scope revoke")
+    if prefixes and {"publish", "revoke", "delete"}.isdisjoint(scopes):
+        raise UsageError(
+            "--prefix limits writes, so it needs --scope publish or --scope revoke, or delete"
+        )
     if prefixes and "admin" in scopes:
         raise UsageError("--prefix cannot limit --scope admin, which can issue any token")
     if out.exists() or not out.parent.is_dir():
@@ -179,16 +182,3 @@ def list_tokens(folder: Path, as_json: bool) -> None:
 def check_name(name: str, noun: str) -> None:
     if not re.fullmatch(r"[\w.@+-]{1,100}", name):
         raise UsageError(f"{name!r} cannot name a {noun}: use letters, digits and . @ + - _")
-
-
-def normal_prefix(text: str) -> str:
-    """Grants are matched against normal forms, so `PyPI/Acme_` has to become `pypi/acme-`."""
-    name, _, start = text.strip().removeprefix("pkg:").partition("/")
-    # A lone scope needs its slash.
-    if start.startswith("@") and "/" not in start:
-        start += "/"
-    try:
-        kind = ecosystem(name.lower())
-        return f"{kind.name}/{name_start(kind.name, start)}"
-    except KeelError as error:
-        raise UsageError(f"cannot use the prefix {text!r}: {error}") from None

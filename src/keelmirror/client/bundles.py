@@ -42,7 +42,7 @@ async def bundled_in(client: Fetching, entries: Iterable[Entry]) -> dict[Entry, 
         for entry in read
         if entry.manifest and entry.manifest.digest in blobs
     }
-    if unread := [it for it in new if it not in manifests]:
+    if unread := [it for it in new if it not in manifests and not await _is_deleted(client, it)]:
         delivery = await client.fetch([Target.of(entry) for entry in unread])
         for entry in unread:
             content = delivery.content(entry)
@@ -55,6 +55,18 @@ async def bundled_in(client: Fetching, entries: Iterable[Entry]) -> dict[Entry, 
             entry.ecosystem, manifest
         )
     return {entry: targets for entry, targets in known.items() if targets}
+
+
+async def _is_deleted(client: Fetching, entry: Entry) -> bool:
+    """As an installed copy's may be, which then cannot be read."""
+    try:
+        if entry.gone:
+            await client.fetch([Target.of(entry)])
+    except Refused as error:
+        if error.cause is not Cause.UNLISTED:
+            raise
+        return True
+    return False
 
 
 async def carriers_of(client: Fetching, entries: Iterable[Entry]) -> dict[Target, Entry]:

@@ -364,19 +364,28 @@ class Client:
         release = partial(self._release, lookup, again=True)
         return FinalCheck(self._link, lookup.evidence, release, bundles, self._decide)
 
-    async def allowed(self, targets: Sequence[Target]) -> list[list[Entry]]:
-        """As `fetch`, without the bytes."""
-        return (await self._release(self._lookup(targets), from_upstream=True)).files
+    async def allowed(
+        self, targets: Sequence[Target], *, installed: bool = False
+    ) -> list[list[Entry]]:
+        """As `fetch`, without the bytes. Deleted files pass if they are `installed` already."""
+        (lookup := self._lookup(targets)).installed = installed
+        return (await self._release(lookup, from_upstream=True)).files
 
     async def verdicts(
-        self, targets: Sequence[Target], *, insist: bool = False, seeks_stops: bool = False
+        self,
+        targets: Sequence[Target],
+        *,
+        insist: bool = False,
+        seeks_stops: bool = False,
+        installed: bool = False,
     ) -> list[Refusal]:
         """Which targets are revoked, held or unlisted. Raises Refused if that cannot be told.
 
         With `insist`, one is unlisted only by a beat that has every write saved so far. For a
-        caller that only `seeks_stops`, any fresh beat will do.
+        caller that only `seeks_stops`, any fresh beat will do. `installed` is as in `allowed`.
         """
-        (lookup := self._lookup(targets)).seeks_stops = seeks_stops
+        lookup = self._lookup(targets)
+        lookup.seeks_stops, lookup.installed = seeks_stops, installed
         return (await self._decide(lookup, insist=insist)).refusals
 
     async def lookup(

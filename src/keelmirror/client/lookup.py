@@ -23,7 +23,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf, State
-from keelmirror.verify.verdict import Verdict, unfinished_releases
+from keelmirror.verify.verdict import Verdict, as_installed, unfinished_releases
 from keelmirror.wire.pool import IS_LATE
 
 PUBLISH_POLL_SECONDS = 0.5
@@ -61,6 +61,7 @@ class Lookup:
         self._all_or_nothing = bool(downloads and downloads.all_or_nothing)
         self.verdicts: list[Verdict | None] = []  # None where no proof came in time
         self.misses: dict[int, Refusal] = {}  # by position: why its upstream did not supply it
+        self.installed = False  # it is about copies that are here already: see `as_installed`
         self.deadline = 0.0  # of the waits for beats, if the last wait was in vain
         self._wider: dict[int, list[bytes]] = {}  # by position: the further keys that it needs
         self._current = True
@@ -119,7 +120,10 @@ class Lookup:
 
     def _verdict(self, position: int) -> Verdict | None:
         try:
-            return self.targets[position].verdict(self.leaves(position))
+            leaves = self.leaves(position)
+            return self.targets[position].verdict(
+                as_installed(leaves) if self.installed else leaves
+            )
         except KeyError:
             return None
 

@@ -336,6 +336,8 @@ class Upstream:
                 continue
             if verdict.stopped and not even_held:
                 continue
+            if target.version and verdict.state is State.DELETED:
+                continue
             leaves = (it for it in lookup.leaves(at) if type(it) is Project)
             own = next(filter(target.concerns, leaves), None)
             if not own or (own.upstream and (target.version or not own.listed)):

@@ -34,6 +34,7 @@ from keelmirror.cluster.turnover import replaced_replicas, retire_nodes, start_n
 from keelmirror.config import (
     CLUSTER_SETTINGS,
     INTAKES_SETTING,
+    KEEP_DELETED_SETTING,
     MIRRORS_SETTING,
     MOVES_SETTING,
     SECOND_PERSON_SETTING,
@@ -66,6 +67,7 @@ from keelmirror.wire.writes import ENTRY_FILES, SETTINGS, TOKENS, Outcome, Set, 
 
 STOCK_POLLS = 10
 _REPLACED_WHOLE = (
+    KEEP_DELETED_SETTING,
     OLDEST_CLIENT_SETTING,
     SIGN_IN_SETTING,
     SECOND_PERSON_SETTING,
@@ -328,6 +330,9 @@ class Operator:
     def take_over_stores(self) -> None:
         """The folder does not record it, or `resend` would repeat it in a trial."""
         self._send([Set(CLUSTER_SETTINGS, STORES_SETTING, b"%d" % self._send([]).version)])
+
+    def set_keep_deleted(self, seconds: int) -> None:
+        self._commit([Set(CLUSTER_SETTINGS, KEEP_DELETED_SETTING, b"%d" % seconds)])
 
     def set_second_person(self, limit: int | None) -> None:
         self._commit([Set(CLUSTER_SETTINGS, SECOND_PERSON_SETTING, msgspec.json.encode(limit))])

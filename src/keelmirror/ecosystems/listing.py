@@ -11,9 +11,8 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.manifest import Manifest, decode_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import PAGE_URL, is_contradicted, unpack_document
-from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release
+from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State
 from keelmirror.verify.lost import LOST_MANIFEST
-from keelmirror.verify.verdict import is_stopped
 
 _NO_MANIFEST = Manifest()
 
@@ -94,7 +93,7 @@ def offered(leaves: Iterable[Leaf]) -> list[Entry]:
     Stopped files are left out rather than marked as yanked, since a pinned install takes those.
     """
     files = (leaf for leaf in leaves if isinstance(leaf, Entry) and not leaf.dropped)
-    return [file for file in files if not is_stopped(file)]
+    return [file for file in files if file.standing in (State.ALLOWED, State.SEEN)]
 
 
 def listing_blobs(leaves: Sequence[Leaf]) -> set[Blob]:

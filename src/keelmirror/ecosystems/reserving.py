@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from keelmirror.config import IntakeConfig
 from keelmirror.ecosystems import ecosystem
-from keelmirror.errors import KeelError
+from keelmirror.errors import KeelError, UsageError
 
 
 def folded(kind: str, name: str) -> str:
@@ -20,6 +20,19 @@ def name_start(kind: str, start: str) -> str:
     if "*" in start:  # a letter of some old npm names, but nobody means it so
         raise KeelError("a `*` can stand only at the end, and only once")
     return ecosystem(kind).normal_prefix(start)
+
+
+def normal_prefix(text: str) -> str:
+    """Grants are matched against normal forms, so `PyPI/Acme_` has to become `pypi/acme-`."""
+    name, _, start = text.strip().removeprefix("pkg:").partition("/")
+    # A lone scope needs its slash.
+    if start.startswith("@") and "/" not in start:
+        start += "/"
+    try:
+        kind = ecosystem(name.lower())
+        return f"{kind.name}/{name_start(kind.name, start)}"
+    except KeelError as error:
+        raise UsageError(f"cannot use the prefix {text!r}: {error}") from None
 
 
 def reserved_start(prefix: str) -> str:

@@ -6,7 +6,13 @@ from dataclasses import dataclass, field
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import BLOB, is_linked, version_of
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Entry, Leaf, Links, Project, Release
+from keelmirror.verify.leaves import Entry, HoldSource, Leaf, Links, Project, Release
+
+
+def is_removed(file: Entry, release: Release | None) -> bool:
+    """Whether upstream no longer has it, whatever a person has decided on that hold."""
+    holds = *file.holds, *(release.holds if release else ())
+    return any(it.source is HoldSource.REMOVAL for it in holds)
 
 
 @dataclass(slots=True)

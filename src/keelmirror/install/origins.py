@@ -53,6 +53,8 @@ class Origins:
         self._client, self._home = client, home
         # An upstream that has no list of its names is asked only for the projects in the first.
         self.may_send, self.unsent = set[Target](), set[Target]()
+        # Those that have passed by their names, since the files that they may be are deleted.
+        self.uncompared: list[InstalledPackage] = []
 
     async def of_archive(self, archive: Holding, content: Path | None = None) -> Refusal | None:
         """`content` leads to its bytes, where its own path may not."""
@@ -92,9 +94,14 @@ class Origins:
             sdists = (it for it in others if not it.filename.endswith(".whl"))
             origins = dict.fromkeys([*_origins(package.pin, others), *sdists])
             async with turns:
-                return await self._has_digest(package.pin, files) or await is_installed_from(
-                    self._client, package, origins
-                )
+                if await self._has_digest(package.pin, files):
+                    return True
+                if await is_installed_from(self._client, package, origins):
+                    return True
+            if package.pin.digests or all(it.standing is not State.DELETED for it in origins):
+                return False
+            self.uncompared.append(package)
+            return True
 
         work = [asyncio.create_task(is_listed(*it)) for it in zip(packages, listed, strict=True)]
         try:
@@ -140,6 +147,8 @@ class Origins:
         """Intake admits a file only if it has those bytes. An upstream may state no SHA-256."""
         for digest in pin.digests:
             for file in (it for it in files if it.digest in (digest, b"") and not is_stopped(it)):
+                if file.deletion:
+                    return True
                 if file.state is State.SEEN:
                     try:
                         if not await self._client.upstream.admit_if(Target.of(file), digest):
@@ -198,7 +207,7 @@ def _looks_private(release: Target) -> bool:
 
 def _comparable(pin: Pin, files: list[Entry]) -> list[Entry]:
     """Other bytes than upstream's may be a team's own, whose namesake must not be admitted."""
-    return [it for it in files if not (pin.digests and it.state is State.SEEN)]
+    return [it for it in files if not (pin.digests and not it.was_admitted)]
 
 
 def _origins(pin: Pin, files: list[Entry]) -> Sequence[Entry]:

@@ -28,7 +28,7 @@ from keelmirror.intake.web import (
 )
 from keelmirror.intake.work import ProcessPool
 from keelmirror.node.lanes import each
-from keelmirror.verify.leaves import Entry, State
+from keelmirror.verify.leaves import Entry
 
 RECHECKED = 4  # at each look, of the files that were there before
 FILE_WITNESSES = 3
@@ -159,7 +159,7 @@ class AddressedRegistry(Registry):
     async def look(self, project: str, etag: str = "") -> IndexPage | None:
         """A page may go on naming what has been deleted, so admitted files are asked for too."""
         entries = self._known(Target(self.ecosystem, project))
-        admitted = {it.filename: it for it in entries if it.state in (State.ALLOWED, State.HELD)}
+        admitted = {it.filename: it for it in entries if it.has_bytes}
         if not (page := await super().look(project, "" if admitted else etag)):
             return None
         files = {it.filename: it for it in page.files if it.filename in admitted}

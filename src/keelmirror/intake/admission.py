@@ -335,6 +335,10 @@ class Admitter:
                     listed = remote.hashed(entry)
                     manifest = {Blob.of(remote.manifest): remote.manifest}
                     return await self._saver.save([Take(listed, registry.source)], manifest)
+                old = reconciler.known(Target.of(seen)).entries.get(entry.filename)
+                if old and old.deletion and old.digest != entry.digest:
+                    reconciler.note_changed(remote, old)
+                    raise Absent("its copy was deleted, and upstream has changed its bytes since")
                 if only_if not in (b"", entry.digest):
                     raise Absent(OTHER_BYTES)
                 if (leaf := reconciler.project(Target.of(seen))) and leaf.source:

@@ -20,7 +20,7 @@ from keelmirror.intake.reconcile import KnownProject, Reconciler, admitted, drop
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.work import Flights
-from keelmirror.verify.leaves import Entry, State
+from keelmirror.verify.leaves import Entry
 from keelmirror.verify.seals import COMPARED, COMPARISON_SETTINGS
 from keelmirror.wire.wants import COMPARING, NEXT_STEP, NOT_COMPARED, UNDECIDED, UNFINISHED
 from keelmirror.wire.writes import Adopt, AnyOp, Compared
@@ -203,7 +203,7 @@ class Copies:
                 )
         if reconciler.config.min_age:
             page = await default.registry.dated(page)
-        kept = {key: it for key, it in known.entries.items() if it.state is not State.SEEN}
+        kept = {key: it for key, it in known.entries.items() if it.was_admitted}
         left = KnownProject(None, known.releases, kept)
         ops, contents = reconciler.whole_listing(project, left, page, "")
         self._forget(project)

@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from itertools import compress
 from pathlib import Path
 
 import msgspec
@@ -43,7 +44,7 @@ from keelmirror.intake.work import Rounds
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State
 from keelmirror.wire.http import Caller
-from keelmirror.wire.queries import UNPACKED
+from keelmirror.wire.queries import MAX_PRESENT, PRESENT, UNPACKED
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import Take, TakeManifest, TakeTag
 
@@ -320,6 +321,12 @@ class ImageAdmitter:
             return version_of(digest).encode()
         return None
 
+    async def _is_present(self, image: Target) -> bool:
+        with suppress(Absent):
+            registry, name = self._place(image)
+            return bool(await registry.resolve(name, image.version or "", quota="searches"))
+        return False
+
     async def _list_if_there(self, project: Target, digest: bytes) -> None:
         registry, name = self._place(project)
         await registry.resolve(name, version_of(digest), quota="searches")
@@ -365,6 +372,9 @@ class ImageAdmitter:
                 return msgspec.json.encode([*map(version_of, found)])
             case _, [subject] if kind == UNPACKED and subject.digest:
                 return await self._layers.unpacked(subject.digest)
+            case _ if kind == PRESENT:
+                has = await asyncio.gather(*map(self._is_present, subjects[:MAX_PRESENT]))
+                return msgspec.json.encode([*map(str, compress(subjects, has))])
             case "contents", [subject] if subject.version:
                 return await self._contents(subject)
             case _:

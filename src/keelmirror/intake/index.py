@@ -149,7 +149,7 @@ class CatalogIndex:
         if upstream := self._registries.named(project.ecosystem, self.followed[project]):
             if project not in upstream.schedule:
                 upstream.witnesses.answered(project.project)
-            tier = Tier.SEEN if file.state is State.SEEN else Tier.ADMITTED
+            tier = Tier.SEEN if file.state is State.SEEN and not file.is_kept else Tier.ADMITTED
             upstream.schedule.add(project, tier, time.monotonic() if self._version else -math.inf)
         if file.state is State.REVOKED and file.role is not ecosystem(file.ecosystem).role(file):
             self._alert_of_twins(file)

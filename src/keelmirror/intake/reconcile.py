@@ -128,7 +128,7 @@ class Reconciler:
                 if old and remote.contradicts(old):
                     self.note_changed(remote, old)
                 if self.barred(remote):
-                    if old and old.state is State.SEEN:  # listed before the minimum age was set
+                    if old and not old.was_admitted:  # listed before the minimum age was set
                         ops.append(_dropped(old, source))
                 elif new := _relisted(old, remote):
                     takes.append(Take(new, source))
@@ -163,7 +163,7 @@ class Reconciler:
         return Changes(ops, contents)
 
     def note_changed(self, remote: Remote, old: Entry) -> None:
-        fate = "none had been admitted" if old.state is State.SEEN else "the admitted ones stay"
+        fate = "none had been admitted" if not old.was_admitted else "the admitted ones stay"
         self.memory.alert(
             f"changed {Target.of(old)} {remote.hashes}",
             f"upstream has changed the bytes of {old.filename} ({Target.of(old).release}); {fate}",
@@ -182,19 +182,19 @@ def notice_of(release: Sequence[Remote]) -> str | None:
 
 def admitted(known: KnownProject) -> list[Entry]:
     """Less those that are revoked."""
-    files = (it for it in known.entries.values() if it.state is not State.SEEN)
+    files = (it for it in known.entries.values() if it.was_admitted)
     return [it for it in files if not is_revoked(it, known.releases.get(release_id(it)))]
 
 
 def dropping(known: KnownProject) -> list[AnyOp]:
     """The ops that take a project's files off its listing, as far as they are not admitted."""
-    seen = (entry for entry in known.entries.values() if entry.state is State.SEEN)
+    seen = (entry for entry in known.entries.values() if not entry.was_admitted)
     source = known.project.source if known.project else ""
     return [_dropped(it, source) for it in seen]
 
 
 def _dropped(entry: Entry, source: str) -> Take:
-    return Take(replace(entry, dropped=True, manifest=None), source)
+    return Take(replace(entry, gone=True, manifest=None), source)
 
 
 def _relisted(old: Entry | None, remote: Remote) -> Entry | None:
@@ -202,6 +202,8 @@ def _relisted(old: Entry | None, remote: Remote) -> Entry | None:
     new = remote.seen
     if old is None:
         return new
+    if old.deletion:
+        return None
     if old.origin == new.origin and not new.digest and old.digest:
         new = replace(new, digest=old.digest, size=old.size)  # as learned from its bytes
     same = (old.blob, old.manifest, old.origin) == (new.blob, new.manifest, new.origin)

@@ -81,7 +81,7 @@ class Returns:
 
     async def _has_its_bytes(self, remote: Remote, entry: Entry) -> bool | None:
         """None where only another download can tell that it has them."""
-        if entry.state not in (State.ALLOWED, State.HELD):
+        if not (entry.is_stored or entry.deletion):
             return True
         if remote.is_comparable(entry):
             return not remote.contradicts(entry)

@@ -123,7 +123,7 @@ class Coverage:
 
 
 def is_admitted(file: Entry) -> bool:
-    return file.state is not State.SEEN
+    return file.was_admitted
 
 
 def _exemptions(leaf: L) -> L:

@@ -38,6 +38,7 @@ def figures(catalog: SignedCatalog, status: Status) -> bytes:
         stores.labels(name).set(usable)
     # A mirror's cache is meant to fill its disk, so only replicas have these.
     places = {"disk": (disk.free, disk.total)} if status.role == "authority" else {}
+    places |= {f"store {name}": sizes for name, sizes in status.store_space.items()}
     for at, (name, text) in enumerate((("free", "What is left"), ("size", "All the space"))):
         text += " of a place that keeps the origin bytes"
         space = Gauge(f"keel_space_{name}_bytes", text, ["place"], registry=gauges)

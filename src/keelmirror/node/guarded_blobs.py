@@ -32,6 +32,7 @@ RECHECK_SECONDS = 10  # a blob is hashed on request at most this often
 SCRUB_STEP_SECONDS = 1
 CACHED_SIZES = 100_000
 CACHED_DOUBTS = 64  # versions
+_UNCACHED = State.REVOKED, State.DELETED
 
 
 @dataclass
@@ -44,8 +45,8 @@ class _Transfer:
 
 
 class GuardedBlobStore:
-    """Run `enforce` in one of the processes that write. With `held_too`, as on replicas, held bytes
-    are still taken and given.
+    """Run `enforce` in one of the processes that write. With `held_too`, as on replicas, held and
+    deleted bytes are still taken and given.
     """
 
     def __init__(
@@ -57,7 +58,7 @@ class GuardedBlobStore:
         self.on_damage: Callable[[list[bytes]], object] = lambda digests: None
         # For the other processes, whose writes no erase waits for. It must lead to `erase_again`.
         self.on_overtaken: Callable[[int], None] = lambda version: None
-        self._states = (State.ALLOWED, State.HELD) if held_too else (State.ALLOWED,)
+        self._states = (State.ALLOWED, State.HELD, State.DELETED) if held_too else (State.ALLOWED,)
         # One thread, so that an erase always follows any write that was let in before it.
         self.disk_work = DiskWork()
         self._writer = ThreadPoolExecutor(1, "blobs")
@@ -86,7 +87,7 @@ class GuardedBlobStore:
         if (size := sizes.get(digest)) is not None:
             return size
         found = view.blob(digest)
-        if not found and 0 < named_at <= view.version:
+        if not found and 0 < named_at <= view.version and not view.is_freed(digest):
             self.on_doubt()  # no proof covers the index of digests, and it has no checksums
         if not found or found[0] not in self._states:
             return None
@@ -302,7 +303,7 @@ class GuardedBlobStore:
                 # file's attachment. Those are left to the replica's collector.
                 stray = bool(view.tombstone(digest))
             else:
-                stray = not (found := view.blob(digest)) or found[0] is State.REVOKED
+                stray = not (found := view.blob(digest)) or found[0] in _UNCACHED
             if stray:
                 strays.append(digest)
         if strays:

@@ -413,6 +413,11 @@ def require_format(signed_catalog: SignedCatalog, known: Known) -> None:
         )
 
 
+def require_pruning(request: web.Request) -> None:
+    if {"prune", "delete", "admin"}.isdisjoint((grant := request[GRANT]).scopes):
+        raise web.HTTPForbidden(text=f"the token of {grant.name} lacks the scope delete")
+
+
 def read_targets(texts: list[str]) -> list[Target]:
     try:
         return [parse_target(text) for text in texts]

@@ -29,7 +29,7 @@ from keelmirror.node.held_blobs import HELD, serve_held
 from keelmirror.node.metrics import DOWNLOADS, MISSED, SENT_BYTES, SERVED
 from keelmirror.node.server import Handler, Server, read_message, start_stream
 from keelmirror.trust.tokens import Scope
-from keelmirror.verify.leaves import Blob
+from keelmirror.verify.leaves import Blob, State
 from keelmirror.wire import frames, messages
 from keelmirror.wire.calls import LATE_PRIORITY
 from keelmirror.wire.frames import HEADER, INLINE_LIMIT, frame
@@ -239,14 +239,18 @@ class BlobService:
         size = self._guarded.size(view := self._signed_catalog.view(), digest, named_at)
         if size is not None:
             return size
-        if view.blob(digest):
-            raise web.HTTPGone(text="these bytes are revoked or held")
+        if view.blob(digest) or view.is_freed(digest):
+            raise web.HTTPGone(text="these bytes are revoked, held or deleted")
         raise web.HTTPNotFound(text="the catalog does not name these bytes")
+
+    def _may_be_new(self, digest: bytes) -> bool:
+        found = self._signed_catalog.view().blob(digest)
+        return not found or found[0] is State.DELETED
 
     async def get(self, request: web.Request) -> web.StreamResponse:
         digest, query = bytes.fromhex(request.match_info["digest"]), request.query
         version = version_in(request)
-        if version > self._version() and not self._signed_catalog.view().blob(digest):
+        if version > self._version() and self._may_be_new(digest):
             await self._signed_catalog.briefly(VERSION_SECONDS, version=version)
         if "recheck" in query:
             await self._guarded.recheck([digest])

@@ -46,7 +46,7 @@ from keelmirror.wire.incidents import Finding, StopsPage, Summary, merged
 PAGE_SECONDS = 1
 PAGE_ITEMS = 10_000  # findings and the versions in them. One key's findings are never split
 MAX_IMAGES = 20  # that are shown for one layer
-_MILDEST_FIRST = State.ALLOWED, State.SEEN, State.HELD, State.REVOKED, State.UNLISTED
+_MILDEST_FIRST = State.ALLOWED, State.SEEN, State.DELETED, State.HELD, State.REVOKED, State.UNLISTED
 
 
 async def read_stops(

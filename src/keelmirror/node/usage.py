@@ -29,8 +29,10 @@ def usage(view: View, prefix: str) -> Iterator[ProjectUsage | None]:
     for project in projects_below(view, prefix):
         yield from read_versions(view, found := ProjectVersions(project))
         sizes = {it.digest: it.size for it in found.files() if it.is_stored}
-        if sizes:
-            yield ProjectUsage(str(project), len(found.outermost()), sum(sizes.values()))
+        kept = {it.digest: it.size for it in found.files() if it.is_kept and it.digest not in sizes}
+        if sizes or kept:
+            versions = len(found.outermost())
+            yield ProjectUsage(str(project), versions, sum(sizes.values()), sum(kept.values()))
 
 
 if __name__ == "__main__":

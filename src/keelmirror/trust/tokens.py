@@ -17,14 +17,23 @@ MAX_IDENTITY = 8000  # characters: it has to fit into a header
 
 # `node` follows the catalog and repairs blobs; `replica` takes part in consensus; `intake` admits
 # upstream's files; `admin` changes settings; `revoke` covers holds; `audit` asks who did what.
-# `join` starts mirrors.
-# `review` is never granted: it is what is left of `revoke` in a token's auditing form.
+# `join` starts mirrors. `delete` is from format 6, and `admin` includes it.
+# `review` and `prune` are never granted: they are what a token's auditing form has left of `revoke`
+# and of `delete`.
 Scope = Literal[
-    "read", "audit", "publish", "revoke", "review", "node", "replica", "intake", "admin", "join"
-]
+    "read", "audit", "publish", "revoke", "review", "node", "replica", "intake", "admin", "join",
+    "delete", "prune",
+]  # fmt: skip
 _LEFT: dict[str, dict[Scope, Scope]] = {  # of each scope, by the start of a token's form
     "keelr_": {"read": "read"},
-    "keela_": {"read": "read", "audit": "audit", "node": "node", "revoke": "review"},
+    "keela_": {
+        "read": "read",
+        "audit": "audit",
+        "node": "node",
+        "revoke": "review",
+        "delete": "prune",
+        "admin": "prune",
+    },
 }
 
 
@@ -117,7 +126,7 @@ def narrowed(grant: Grant, token: str) -> Grant:
             rest = tuple(it for it in grant.scopes if it != "admin")
             return msgspec.structs.replace(grant, scopes=rest)
         return grant
-    scopes = tuple(left[scope] for scope in grant.scopes if scope in left)
+    scopes = tuple(dict.fromkeys(left[scope] for scope in grant.scopes if scope in left))
     return Grant(grant.name, scopes, expires=grant.expires)
 
 

@@ -31,6 +31,10 @@ class State(IntEnum):
     REVOKED = 2  # permanent
     SEEN = 3  # listed upstream and not yet admitted: never installable
     UNLISTED = 4  # only ever a verdict
+    DELETED = 5  # published here, and then taken out. From format 6
+
+
+_NOT_SERVED = State.SEEN, State.DELETED
 
 
 class Packed(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
@@ -107,6 +111,14 @@ class FileRole(IntEnum):
     SHARED = 1  # unrelated versions have the same bytes, so only a stop of the digest reaches those
 
 
+class Deletion(Packed, frozen=True):
+    """From format 6. Times are in seconds since 1970."""
+
+    time: int
+    freed: int = 0  # when the leader gave up its bytes, if it has
+    pruned: bool = False  # it was chosen by count or age, and not by name
+
+
 class Entry(Strict, frozen=True, tag=0):
     """One file. Its names and bytes never change, once it is admitted."""
 
@@ -126,7 +138,9 @@ class Entry(Strict, frozen=True, tag=0):
     # An upstream's `ALGORITHM:HEX` for it, shortened if no SHA-256: see `disputed`. For an image's
     # manifest, a `linked.Kind`, unless that entered before 0.6.0.
     origin: str = ""
-    dropped: bool = False  # SEEN once, and now as good as absent: leaves are never deleted
+    # True: see `dropped`. Or its last deletion, which stands only while it is DELETED or, as an
+    # upstream's file, SEEN. They share a field, since earlier releases refuse any new one.
+    gone: bool | Deletion = False
     holds: tuple[Hold, ...] = ()
     manifest_stopped: bool = False  # those bytes were stopped, so it is made again from the file
     inspected: bool = False  # intake has read its bytes. Format 1 admitted some that it could not
@@ -134,8 +148,42 @@ class Entry(Strict, frozen=True, tag=0):
 
     @property
     def standing(self) -> State:
-        """Its state, where a SEEN file with a reason is held. It has no bytes to release."""
-        return State.HELD if self.state is State.SEEN and self.reason else self.state
+        """Its state, where a SEEN or DELETED file with a reason is held."""
+        return State.HELD if self.reason and self.state in _NOT_SERVED else self.state
+
+    @property
+    def dropped(self) -> bool:
+        """SEEN once, and now as good as absent: leaves are never removed."""
+        return self.gone is True
+
+    @property
+    def deletion(self) -> Deletion | None:
+        gone = self.gone
+        return gone if type(gone) is Deletion and self.state in _NOT_SERVED else None
+
+    @property
+    def is_freed(self) -> bool:
+        return bool((deletion := self.deletion) and deletion.freed)
+
+    @property
+    def is_kept(self) -> bool:
+        """Whether it is deleted, and its bytes are still here."""
+        return bool((deletion := self.deletion) and not deletion.freed)
+
+    @property
+    def has_bytes(self) -> bool:
+        return self.is_stored or self.is_kept
+
+    @property
+    def was_admitted(self) -> bool:
+        """Or revoked. Then its digest never changes."""
+        return self.state is not State.SEEN or type(self.gone) is Deletion
+
+    @property
+    def restored(self) -> "Entry":
+        """As it would be without its deletion."""
+        state = State.HELD if self.reason else State.ALLOWED
+        return msgspec.structs.replace(self, state=state) if self.deletion else self
 
     @property
     def is_stored(self) -> bool:
@@ -151,7 +199,7 @@ class Entry(Strict, frozen=True, tag=0):
     def unchecked(self) -> bool:
         """Whether its digest is only upstream's word. With another `origin`, it stated none."""
         hashed = self.inspected or (self.origin and not self.disputed)
-        return self.state is State.SEEN and bool(self.digest) and not hashed
+        return not self.was_admitted and bool(self.digest) and not hashed
 
     @property
     def disputed(self) -> bytes:
@@ -169,7 +217,14 @@ class Entry(Strict, frozen=True, tag=0):
     @property
     def attachments(self) -> list[Blob]:
         manifest = None if self.manifest_stopped else self.manifest
+        if self.state is State.DELETED and self.is_freed:
+            return [manifest] if manifest else []  # which ties installed copies to it
         return list(filter(None, (manifest, self.metadata)))
+
+    @property
+    def digests(self) -> list[bytes]:
+        """All that it has ever named."""
+        return [it.digest for it in (self.blob, self.manifest, self.metadata) if it]
 
 
 class Links(Packed, frozen=True):

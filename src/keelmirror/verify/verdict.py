@@ -114,6 +114,8 @@ def _weigh(question: Question, leaves: Sequence[Leaf], versions: Versions | None
         if versions and question.version and versions.is_series(question.version):
             about = about if question.digest else [for_series(question.version, it) for it in about]
         return ruling(question, about, versions)
+    if not (files := [it for it in files if it.standing is not State.DELETED]):
+        return Verdict(State.DELETED)
     # A version needs all its files. Any of a project's will do, and so will any name of some bytes.
     if question.version is None and (allowed := allowed_files(files)):
         return Verdict(State.ALLOWED, "", allowed)
@@ -128,6 +130,11 @@ def _weigh(question: Question, leaves: Sequence[Leaf], versions: Versions | None
             if file.standing is state:
                 return Verdict(state, file.reason)
     return Verdict(State.ALLOWED, "", files + allowed_files(graph) if graph else files)
+
+
+def as_installed(leaves: Sequence[Leaf]) -> list[Leaf]:
+    """For a question about a copy that a machine already has, which no deletion concerns."""
+    return [leaf.restored if type(leaf) is Entry else leaf for leaf in leaves]
 
 
 def allowed_files(leaves: Sequence[Leaf]) -> list[Entry]:

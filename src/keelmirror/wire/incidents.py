@@ -29,6 +29,8 @@ ACTIONS = (
     "revoke",
     "hold",
     "release",
+    "delete",
+    "undelete",
     "claim",
     "tag",
     "deprecate",

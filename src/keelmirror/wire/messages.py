@@ -165,6 +165,7 @@ class Status(msgspec.Struct, omit_defaults=True):
     disk: str = ""  # a replica's: current, unproven, old or empty
     awaits_restore: bool = False  # a replica's: a peer has been restored, and has yet to go on
     stores: dict[str, bool] = {}  # a replica's: whether each object store works for it
+    store_space: dict[str, tuple[int, int]] = {}  # a leader's: free and all bytes, if limited
     store_backlog: int = 0  # blobs that it has yet to copy there, erase there or give up
     places: list[str] = []  # a replica's: its stores, by `place_id`
     filled: list[str] = []  # a leader's: the stores that have every file to be had, by `place_id`

@@ -27,6 +27,7 @@ ENTRY_FILES = 2000  # a write that changes more is saved in parts, so that other
 MAX_TOGETHER = 1500  # ops of separate writes in one request
 MAX_ADVISED = 100_000
 MAX_LEAF_BYTES = 8 << 20  # also of what one op adds. Readers refuse a delta above 64 MiB
+MAX_DELETED = 500  # files of one op
 MAX_ORIGIN = 200
 MAX_REASON = 1000
 MAX_LISTED = 1000  # of the files, the problems and the stops in an Outcome
@@ -121,6 +122,19 @@ class LayerHold(Stop, frozen=True):
 
     action: Literal["hold"]
     unpacked: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+
+
+class Delete(Op, frozen=True):
+    """Take a version or a file out of the listings, or with `undo` put it back."""
+
+    new_feature = "deleting"
+    target: str
+    files: Annotated[int, msgspec.Meta(ge=1, le=MAX_DELETED)]  # if it has more, none is changed
+    seen: Count  # the catalog's version when it was chosen
+    reason: Reason = ""
+    prunes: bool = False  # it spares what a tag points to, and what upstream has removed
+    tagged: Variants = ()  # of the manifests within an image, those that had tags at `seen`
+    undo: bool = False
 
 
 class Tag(Op, frozen=True):
@@ -301,6 +315,7 @@ AnyOp = (
     | Reveal
     | Stop
     | LayerHold
+    | Delete
     | Tag
     | Notice
     | Set
@@ -389,6 +404,7 @@ class Outcome(msgspec.Struct, frozen=True):
     only_held: list[int] = []  # unlisted revocations of images, which are holds instead
     unread: list[tuple[int, str]] = []  # ops, with an upstream's image that may have more in it
     unread_bytes: list[Unread] = []  # the first thousand
+    keeping_seconds: int = 0  # of a deletion: for how long its bytes stay
 
 
 class Missing(msgspec.Struct, frozen=True):

@@ -232,7 +232,9 @@ class InstallerCache:
             suspects.update(key for key, it in starts if not it or it in doubts)
         asked = [(key, it) for key in suspects - self._evicted for it in _questions(key)]
         gone, named = set(), set()
-        for refusal in await client.verdicts([it for _, it in asked]) if asked else []:
+        for refusal in (
+            await client.verdicts([it for _, it in asked], installed=True) if asked else []
+        ):
             key, question = asked[refusal.position]
             if refusal.cause is Cause.REVOKED or key.filename:
                 gone.add(key)
@@ -295,7 +297,7 @@ class InstallerCache:
         served = {key: it.digest_start for key, it in self._served.items() if self.has_served(key)}
         while served:
             try:
-                files = await client.allowed(targets := list(served))
+                files = await client.allowed(targets := list(served), installed=True)
                 return [it.digest[:DOUBT_BYTES] for each in files for it in each] != [
                     *served.values()
                 ]

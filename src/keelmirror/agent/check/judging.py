@@ -164,7 +164,7 @@ class Judge:
             and ecosystem(it.ecosystem).bundles
             and it not in self._bundled
         ]
-        files = await self._client.allowed(new) if new else []
+        files = await self._client.allowed(new, installed=True) if new else []
         inside = await bundled_in(self._client, (entry for each in files for entry in each))
         for release, entries in zip(new, files, strict=True):
             self._bundled[release] = tuple(it for entry in entries for it in inside.get(entry, ()))
@@ -186,7 +186,11 @@ class Judge:
     ) -> dict[Target, Refusal]:
         clear = self._current_clear()
         asked = [it for it in targets if it not in clear]
-        verdicts = await self._client.verdicts(asked, seeks_stops=seeks_stops) if asked else []
+        verdicts = (
+            await self._client.verdicts(asked, seeks_stops=seeks_stops, installed=True)
+            if asked
+            else []
+        )
         refusals = {asked[it.position]: it for it in verdicts if it.cause is Cause.REVOKED}
         refused = {it.position for it in verdicts}
         await self._learn_bundled([it for at, it in enumerate(asked) if at not in refused])

@@ -122,7 +122,9 @@ class DownloadVetting:
             (leaves,) = await client.lookup([target.whole])
             listed = [it for it in leaves if type(it) is Entry and target.names(it)]
             targets = [*map(Target.of, SUPPORT[target.ecosystem].finder().origins(pin, listed))]
-        files = [it for each in await client.allowed(targets or [target]) for it in each]
+        files = [
+            it for each in await client.allowed(targets or [target], installed=True) for it in each
+        ]
         if any(it.digest in pin.digests for it in files):
             return True
         async with self._comparing:

@@ -40,7 +40,7 @@ async def unlisted(client: Client, path: Path, pins: Sequence[Pin], pid: int) ->
     if not (pin and pin.release):
         return None
     try:
-        (files,) = await client.allowed([pin.release])  # intake may have it
+        (files,) = await client.allowed([pin.release], installed=True)  # intake may have it
     except Refused as error:
         if error.cause is not Cause.UNLISTED:
             return error.refusals[0]

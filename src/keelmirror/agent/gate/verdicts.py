@@ -95,7 +95,11 @@ class Verdicts:
         """Those that the catalog does not allow, for any reason. Raises as `on` does."""
         asked = [it for it in releases if it]
         with installs.part_of(installs.NO_INSTALL):
-            refusals = await self._patiently(self._client.verdicts(asked), False) if asked else []
+            refusals = (
+                await self._patiently(self._client.verdicts(asked, installed=True), False)
+                if asked
+                else []
+            )
         return {None, *(asked[it.position] for it in refusals)}
 
     async def require_fresh(self, install: int) -> None:
@@ -123,7 +127,7 @@ class Verdicts:
             return False
         with suppress(KeelError, TimeoutError):
             async with asyncio.timeout(_FOR_PROOFS):
-                return not await self._client.verdicts([file.with_digest(digest)])
+                return not await self._client.verdicts([file.with_digest(digest)], installed=True)
         return False
 
     def known_among(self, pins: Sequence[Pin]) -> dict[Pin, Refusal]:
@@ -177,6 +181,6 @@ class Verdicts:
             file = caches.served_as(pin.digests[0]) if caches else None
             if file and pin.release in (None, file.release):
                 files[pin] = file.with_digest(pin.digests[0])
-        refusals = await self._client.verdicts([*files.values()]) if files else []
+        refusals = await self._client.verdicts([*files.values()], installed=True) if files else []
         refused = {it.position for it in refusals}
         return [pin for at, pin in enumerate(files) if at not in refused]

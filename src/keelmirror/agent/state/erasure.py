@@ -76,7 +76,7 @@ async def _erase_stopped(
         await _erase(store, [damaged[it.position] for it in found if it.cause is Cause.REVOKED])
     if not targets:
         return []
-    refusals, places = await client.verdicts([*targets.values()]), [*targets]
+    refusals, places = await client.verdicts([*targets.values()], installed=True), [*targets]
     stopped = {places[it.position]: it for it in refusals if it.cause is Cause.REVOKED}
     known.update({targets[digest].with_digest(digest): it for digest, it in stopped.items()})
     await _erase(store, [*stopped])
@@ -85,7 +85,7 @@ async def _erase_stopped(
 
 
 async def _bundled(client: Client, allowed: list[Target]) -> dict[Entry, list[Target]]:
-    files = await client.allowed(allowed) if allowed else []
+    files = await client.allowed(allowed, installed=True) if allowed else []
     return await bundled_in(client, (entry for each in files for entry in each))
 
 

@@ -73,6 +73,10 @@ class OriginStore:
         # Blobs that no entry named when they were last looked at. Wanting one takes it off.
         self.orphans: set[bytes] = set()
         self.collecting = asyncio.Lock()
+        self._publishing: dict[object, set[bytes]] = {}
+        self.erased_until = (
+            signed_catalog.view().version
+        )  # it erases nothing that was freed by then
         # Threads of its own, so that the log and the catalog never queue behind a blob's sync.
         self._threads = ThreadPoolExecutor(4, "blobs")
 
@@ -184,15 +188,20 @@ class OriginStore:
 
     @contextmanager
     def publishing(self, blobs: Sequence[Blob]) -> Iterator[None]:
-        """Meanwhile, only a tombstone erases these from the stores."""
+        """Meanwhile these are not freed, and only a tombstone erases them from the stores."""
+        self._publishing[name := object()] = {blob.digest for blob in blobs}
         claims = Counter(blob.digest for blob in blobs if self.stores)
         for store in self.stores:
             store.claimed.update(claims)
         try:
             yield
         finally:
+            del self._publishing[name]
             for store in self.stores:
                 store.claimed -= claims
+
+    def is_being_published(self, digest: bytes) -> bool:
+        return any(digest in it for it in self._publishing.values())
 
     async def upload(
         self, blob: Blob, stores: Sequence[ObjectStore], advanced: Callable[[], None] = lambda: None

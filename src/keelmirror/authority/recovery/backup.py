@@ -30,7 +30,7 @@ from keelmirror.disk import locked, make_folders, replace_file
 from keelmirror.errors import Damaged, KeelError
 from keelmirror.node.feed import load_catalog
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder, is_sound
-from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT, Blob
+from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT, Blob, Entry
 from keelmirror.verify.roots import Root
 from keelmirror.wire import messages, writes
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
@@ -81,7 +81,7 @@ def _check_foreign_label(config: NodeConfig, folder: Path) -> None:
 
 
 async def backup(config: NodeConfig, folder: Path) -> Backup:
-    """Make a backup, or bring one up to date. It loses nothing but revoked bytes by that.
+    """Make a backup, or bring one up to date. It loses only revoked and freed bytes by that.
 
     `config` is any replica's, with the replicas' present addresses: they are shown its token.
     Keys and configuration are not part of a backup.
@@ -122,7 +122,7 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
         lacking = await _copy(origin, writer, caller, None)
 
     view = writer.view()
-    version, tombstones = view.version, list(view.tombstones())
+    version, gone = view.version, [*view.tombstones(), *_freed(view)]
     label = _label(config, max(view.format, PREVIOUS_FORMAT))
     last_write = next((key for _, key in view.acts(before=version_key(version + 1))), b"")
     writer.membership.follow(view)
@@ -134,13 +134,19 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
     replace_file(folder / ORIGIN, msgspec.json.encode(noted))
     replace_file(folder / LABEL, label)
     store.make_current(source.rename(kept / source.name))
-    await origin.guarded.erase(tombstones)
+    await origin.guarded.erase(gone)
     if lacking.files:
         raise KeelError(
             f"{folder} holds version {version}, but is not whole: no replica sends the bytes of"
             f" {lacking.files:,} of its files\n" + "\n".join(lacking.first)
         )
     return Backup(version, *origin.store.usage())
+
+
+def _freed(view: View) -> list[bytes]:
+    leaves = view.leaves() if next(view.acts("delete"), None) else ()
+    files = (it for _, it in leaves if type(it) is Entry and it.is_freed)
+    return [it for it in {digest for file in files for digest in file.digests} if not view.blob(it)]
 
 
 async def _copy(

@@ -41,6 +41,7 @@ async def count_lacking_files(
             owners = [
                 it for it in some if type(it) is Entry and absent.intersection(blobs_named([it]))
             ]
+            owners = [it for it in owners if not it.is_freed]  # which do without their manifests
             files += len(owners)
             first += [str(Target.of(entry)) for entry in owners[: NAMED - len(first)]]
             digests += (it.digest for it in islice(absent, lost_files.MOST - len(digests)))

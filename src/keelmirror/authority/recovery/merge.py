@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from keelmirror.authority.recovery import merged_holds, merged_images, merged_values
 from keelmirror.authority.recovery.editor import Editor
 from keelmirror.authority.recovery.merged_values import Histories
-from keelmirror.authority.rules import logins, migration, own_builds, sparing
+from keelmirror.authority.rules import deleting, logins, migration, own_builds, sparing
 from keelmirror.authority.rules.marking import active, add, dropped, free_former, mark, sweep
 from keelmirror.authority.rules.overlay import Overlay, same_name
 from keelmirror.authority.rules.reservations import RESERVED
@@ -188,7 +188,7 @@ class Merge:
                         yield Edit(partial(_give_back, key, their))
                         continue
                     files = (it for _, it in ours.files_of(Target.of(our)) if not it.is_own)
-                    in_use = any(entry.state in (State.ALLOWED, State.HELD) for entry in files)
+                    in_use = any(entry.is_stored or entry.deletion for entry in files)
                     newer = self._theirs_did.concerns(other, key, their)
                     if not their.upstream or (our.upstream and newer and not in_use):
                         yield Edit(partial(_give_up, key, their, self._merged))
@@ -267,6 +267,10 @@ class Merge:
 
     def _parts(self) -> Iterator[Edit]:
         """Which blobs are needed is known only once both histories' manifests are together."""
+        with self._ours() as view:
+            indexes = list(merged_images.indexes(view))
+        for key, index in indexes:
+            yield Edit(partial(merged_images.keep_variants, key, index, self._merged.blobs))
         for key, part in self._blobs:
             yield Edit(partial(merged_images.keep_if_used, key, part, self._merged.blobs))
 
@@ -340,9 +344,13 @@ def _take(change: _Change, merged: Merged, plan: Overlay) -> None:
         own = old.holds if isinstance(old, _Holder) else ()
         holds = (it if it in own else _in_our_versions(it, plan.version) for it in leaf.holds)
         leaf = replace(leaf, holds=tuple(holds))
+    if type(leaf) is Entry and leaf.is_freed and not (type(old) is Entry and old.was_admitted):
+        leaf = deleting.bare(leaf)
     merged.blobs += {*blobs_named([leaf])}.difference(blobs_named([old] if old else []))
     if type(leaf) is Entry:
         add(plan, key, leaf)
+        if leaf.is_kept:
+            deleting.note_unfreed(plan, leaf)
         return
     plan.put(key, leaf)
     if isinstance(leaf, Tombstone | HeldBytes):
@@ -370,7 +378,11 @@ def _result(change: _Change, old: Leaf | None, merged: Merged | None = None, dat
         if old and old != change.seen and their.group == CLUSTER_SETTINGS and change.date <= date:
             return old  # it has been set since this was planned
         return merged_values.setting(histories, key, old, their, (date, change.date))
-    leaf = _stricter(old, their, merged) if old else their
+    if type(old) is Entry and type(their) is Entry and _differ_by_deletion(old, their):
+        old_or_theirs: Leaf | None = merged_values.with_deletion(histories, key, old, their)
+    else:
+        old_or_theirs = old
+    leaf = _stricter(old_or_theirs, their, merged) if old_or_theirs else their
     if not (isinstance(leaf, _Holder) and isinstance(their, _Holder)):
         return leaf
     assert isinstance(old, _Holder | None)
@@ -388,6 +400,11 @@ def _result(change: _Change, old: Leaf | None, merged: Merged | None = None, dat
     elif type(leaf) is Release and type(their) is Release:
         leaf = merged_values.with_notice(histories, key, leaf, their)
     return replace(leaf, holds=holds)
+
+
+def _differ_by_deletion(ours: Entry, theirs: Entry) -> bool:
+    are_admitted = all(it.is_stored or it.deletion for it in (ours, theirs))
+    return are_admitted and ours.blob == theirs.blob and bool(ours.deletion or theirs.deletion)
 
 
 def _holds(change: _Change, old: _Holder | None, their: _Holder) -> tuple[Hold, ...]:
@@ -448,7 +465,7 @@ def _spare(
     The bytes are held, unless whoever revoked it has spared them.
     """
     old, stop = plan.find(key, entry), plan.stop_of(entry.digest) or HeldBytes(entry.digest)
-    if old and (old.digest or old.state is not State.SEEN):
+    if old and (old.digest or old.was_admitted):
         entry = old if old.digest == entry.digest else replace(old, role=FileRole.SHARED)
     if (
         entry.state is State.REVOKED
@@ -545,7 +562,7 @@ def _give_up(key: bytes, winner: Project, merged: Merged, plan: Overlay) -> None
         elif leaf.state is not State.REVOKED and not leaf.is_own:
             plan.put(at, replace(dropped(leaf), holds=holds))
             former += [leaf.digest] if leaf.digest and leaf.reason else []
-            if leaf.state is not State.SEEN:
+            if leaf.was_admitted:
                 merged.dropped.append(str(Target.of(leaf)))
     plan.put(key, replace(winner, holds=loser.holds, former=tuple(dict.fromkeys(former))))
 
@@ -557,10 +574,10 @@ def _stricter(ours: Leaf, theirs: Leaf, merged: Merged) -> Leaf:
     if isinstance(ours, Release) and isinstance(theirs, Release) and theirs.links:
         ours = replace(ours, links=_joined_links(ours.links or theirs.links, theirs.links))
     if isinstance(ours, Entry) and isinstance(theirs, Entry):
-        if ours.state is State.SEEN and (theirs.state is not State.SEEN or ours.dropped):
+        if not ours.was_admitted and (theirs.was_admitted or ours.dropped):
             return theirs
         if ours.digest != theirs.digest and theirs.digest:
-            if State.SEEN not in (ours.state, theirs.state):
+            if ours.was_admitted and theirs.was_admitted:
                 merged.clashes.append(str(Target.of(ours)))
             return ours
     if isinstance(theirs, Entry | Release) and theirs.state is State.REVOKED:

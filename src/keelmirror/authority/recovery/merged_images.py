@@ -5,8 +5,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from keelmirror.authority.rules import image_holds, images
-from keelmirror.authority.rules.marking import add, drop_part, sweep
+from keelmirror.authority.rules import deleting, image_holds, images
+from keelmirror.authority.rules.marking import add, drop_part, mark, sweep
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.steps import Edit
 from keelmirror.authority.rules.unshared import Decision, Unshared
@@ -48,6 +48,25 @@ def keep_if_used(key: bytes, part: Entry, needed: list[Blob], plan: Overlay) -> 
     elif entry.dropped:
         needed += blobs_named([part])
         add(plan, key, part)
+    if part.gone or entry.gone:  # it follows its manifests, whichever history has deleted it
+        settled = plan.find(key, part) or part
+        mark(plan, key, settled)
+        needed += {*blobs_named([now := plan.find(key, part) or part])} - {*blobs_named([settled])}
+        if now.is_kept:
+            deleting.note_unfreed(plan, now)
+
+
+def indexes(view: View) -> Iterator[tuple[bytes, Entry]]:
+    plan = Overlay(view)
+    return (it for it in _files(view) if it[1].is_stored and images.links_of(plan, *it).variants)
+
+
+def keep_variants(key: bytes, index: Entry, needed: list[Blob], plan: Overlay) -> None:
+    """One history may have deleted what the other has put into an index."""
+    for at, variant in images.variants_beside(plan, key, index):
+        if variant.deletion and (stored := images.needed(variant)) != variant:
+            needed += {*blobs_named([stored])} - {*blobs_named([variant])}
+            mark(plan, at, stored)
 
 
 def unread_variants(revoker: View, reader: View, held: list[str]) -> Iterator[Edit]:

@@ -6,6 +6,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from keelmirror.authority.rules.deleting import PROPOSED, UNFREED
 from keelmirror.authority.rules.latest import ImpliedLatest
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.unshared import ALL_VERSIONS, NEVER, Unshared
@@ -15,12 +16,13 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import is_tag
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.tokens import LOGIN_SETTINGS, TOKEN_SETTINGS, Grant
-from keelmirror.verify.leaves import PROJECT_BYTES, Project, Release, Setting, State
+from keelmirror.verify.leaves import PROJECT_BYTES, Entry, Project, Release, Setting, State
 from keelmirror.verify.lost import LOST_SETTINGS
 
 T = TypeVar("T")
 # Settings that say nothing in another history. Only their keys are kept, as every key is.
 _BLANKS = {"authority": b"", "merged": b"", LOST_SETTINGS: b"", LOGIN_SETTINGS: b"{}"}
+_BLANKS |= {UNFREED: b"", PROPOSED: b""}
 ALERTED = "authority", "unconfirmed"  # the setting with the latest targets held for a log's tail
 MOST_ALERTED = 100
 
@@ -89,6 +91,23 @@ def with_notice(histories: Histories, key: bytes, ours: Release, theirs: Release
         return ours
     reason = theirs.reason if ours.state is theirs.state is State.ALLOWED else ours.reason
     return replace(ours, notice=theirs.notice, reason=reason)
+
+
+def with_deletion(histories: Histories, key: bytes, ours: Entry, theirs: Entry) -> Entry:
+    """Of two entries with the same bytes. A deletion stands, unless the history that has more of
+    the file has stored it anew.
+    """
+
+    def rank(entry: Entry) -> tuple[int, int]:
+        return entry.is_stored + entry.has_bytes, entry.deletion.time if entry.deletion else 0
+
+    sides = sorted(((ours, histories.ours), (theirs, histories.theirs)), key=lambda it: rank(it[0]))
+    (less, _), (more, did) = sides
+    is_stored = key in did.stored or (less.is_kept and more.is_kept)
+    winner = more if is_stored else less
+    if winner is ours:
+        return ours
+    return replace(winner, holds=ours.holds, published=min(ours.published, theirs.published))
 
 
 def alerted(setting: bytes | None) -> list[str]:

@@ -34,7 +34,8 @@ async def copy_files(
         for contents in packed(source, lambda digest: merged.blob(digest) is not None):
             kept = await _not_in_stores(origin, [Blob(d, len(it)) for d, it in contents.items()])
             origin.store.put_many([(blob.digest, contents[blob.digest]) for blob in kept])
-        await each(own_files(source).items(), partial(_copy_large, origin), AT_ONCE)
+        large = [it for it in own_files(source).items() if not merged.is_freed(it[0])]
+        await each(large, partial(_copy_large, origin), AT_ONCE)
         return await count_lacking_files(origin, merged, partial(_is_in_a_store, origin))
 
 

@@ -98,6 +98,11 @@ class Sequencer:
         self._attempts: OrderedDict[bytes, int] = OrderedDict()  # the latest of each recent write
         self._later: dict[tuple[str, str], bytes] = {}  # settings, by group and name
         self._reservations = Reservations()
+        self.freed_in = 0  # the last version of this term that frees bytes, saved or not
+
+    def has_reservations(self) -> bool:
+        """Such a publish may be finished on the strength of an earlier leader's receipts."""
+        return bool(self._reservations)
 
     def is_idle(self) -> bool:
         return not (self._urgent or self._others)

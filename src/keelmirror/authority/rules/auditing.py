@@ -14,6 +14,7 @@ from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.steps import (
     Add,
     AdviseStep,
+    DeleteStep,
     GiveBackStep,
     NoticeStep,
     RemovalStep,
@@ -27,7 +28,13 @@ from keelmirror.authority.rules.steps import (
 )
 from keelmirror.authority.rules.unshared import ALL_VERSIONS
 from keelmirror.catalog.view import FORMAT_SETTING
-from keelmirror.config import DATE_SUFFIX, MIRRORS_SETTING, SECOND_PERSON_SETTING, Peer
+from keelmirror.config import (
+    DATE_SUFFIX,
+    KEEP_DELETED_SETTING,
+    MIRRORS_SETTING,
+    SECOND_PERSON_SETTING,
+    Peer,
+)
 from keelmirror.node.audit_log import subject
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import (
@@ -149,6 +156,10 @@ def _describe(step: Step | None) -> tuple[str, str] | None:
         if step.upstream:
             return None if step.entry.state is State.SEEN else ("admit", "")
         return "publish", step.tag and f"tag {step.tag}"
+    if isinstance(step, DeleteStep):
+        awaits = "only proposed, until a second person asks too" * bool(step.proposer)
+        detail = "; ".join(filter(None, (awaits, step.op.reason)))
+        return "undelete" if step.op.undo else "delete", detail
     if isinstance(step, TagStep):
         version = step.target.version
         return "tag", f"{step.tag} = {version}" if version else f"{step.tag} removed"
@@ -206,6 +217,8 @@ def _setting(op: Set) -> str:
         return f"the upgrade is finished: format {op.value.decode()}"
     if op.name == SECOND_PERSON_SETTING:
         return f"a second person above: {op.value.decode()}"
+    if op.name == KEEP_DELETED_SETTING:
+        return f"deleted bytes are kept for {op.value.decode()} s"
     if op.name == OLDEST_CLIENT_SETTING:
         return f"the oldest client: {op.value.decode()}"
     if op.name == MIRRORS_SETTING:

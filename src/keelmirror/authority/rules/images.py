@@ -6,6 +6,7 @@ An index has manifests as its variants, and a manifest has blobs as its parts. W
 - A variant is revoked with an index that a person revokes. `image_holds.py` has the holds.
 - A blob has no stops of its own but those of its bytes. It is held while every manifest that has it
   is, and is dropped once all of them are revoked. That leaves no tombstone, so it can come again.
+- A blob is deleted with the last manifest that has it.
 """
 
 from collections.abc import Iterable, Iterator
@@ -30,7 +31,7 @@ from keelmirror.ecosystems.linked import (
 )
 from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Entry, FileRole, Hold, HoldSource, Links, State
+from keelmirror.verify.leaves import Deletion, Entry, FileRole, Hold, HoldSource, Links, State
 from keelmirror.verify.verdict import Verdict
 from keelmirror.wire.writes import MAX_LISTED, MAX_REASON
 
@@ -118,6 +119,9 @@ def part_ruling(plan: Overlay, key: bytes, part: Entry, stopped: bytes = b"") ->
         return own
     found = None
     for _, user in users(plan, stopped or key, part):
+        if user.deletion:
+            plan.files += 1
+            continue
         if own.stopped or user.state is State.ALLOWED:
             return own
         if user.state is State.HELD:
@@ -125,6 +129,23 @@ def part_ruling(plan: Overlay, key: bytes, part: Entry, stopped: bytes = b"") ->
             if stopped and part.state is State.HELD:
                 break
     return found
+
+
+def needed(part: Entry) -> Entry:
+    """A blob that a stored manifest has. An upstream's that was freed is fetched when asked for."""
+    return part if part.state is State.SEEN and part.is_freed else part.restored
+
+
+def as_deleted_part(plan: Overlay, key: bytes, part: Entry) -> tuple[Entry, Verdict] | None:
+    """A blob that only deleted manifests have, and its ruling. None if none of those has it."""
+    deleted = [it for _, it in users(plan, key, part) if it.deletion]
+    if not deleted:
+        return None
+    if not part.deletion:
+        time = max(it.deletion.time for it in deleted if it.deletion)
+        part = replace(part, state=deleted[0].state, gone=Deletion(time))
+    own, is_held = of_bytes(plan, part.digest), all(it.reason for it in deleted)
+    return part, Verdict(State.HELD, deleted[0].reason) if is_held and not own.stopped else own
 
 
 def indexes_above(plan: Overlay, key: bytes, entry: Entry) -> Iterator[tuple[bytes, Entry]]:
@@ -219,7 +240,8 @@ def require_contents(plan: Overlay, entry: Entry, links: Links) -> None:
         why = f"some of it is {stop.state.name.lower()}: {stop.reason}"
         raise Objection("rejected", f"cannot publish {Target.of(entry).release}: {why}")
     for digests, filename in (links.parts, BLOB), (links.variants, MANIFEST):
-        here = {it.digest for _, it in beside(plan, entry, digests, filename)}
+        found = (it for _, it in beside(plan, entry, digests, filename))
+        here = {it.digest for it in found if not it.deletion or (is_part(it) and it.is_kept)}
         if lacking := next((it for it in digests if it not in here), None):
             raise Objection("rejected", f"{entry.project} has no {filename} sha256:{lacking.hex()}")
 

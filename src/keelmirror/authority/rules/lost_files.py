@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 
+from keelmirror.authority.rules.deleting import bare
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.steps import Edit
 from keelmirror.catalog.view import View
@@ -65,6 +66,9 @@ def marking(digests: Iterable[bytes]) -> Iterator[Edit]:
     def mark(digest: bytes, plan: Overlay) -> None:
         plan.put_setting(*ANY_LOST, LOST)
         plan.put_setting(LOST_SETTINGS, digest.hex(), LOST)
+        for key, entry in plan.naming(digest, 0) if any(plan.view.acts("delete")) else ():
+            if entry.is_freed:
+                plan.put(key, bare(entry))
 
     return (Edit(partial(mark, digest)) for digest in digests)
 

@@ -34,6 +34,7 @@ from keelmirror.wire.writes import ENTRY_FILES, MAX_REASON
 
 SWEEPS = "sweeps"  # the settings that say, by target, at which key an unfinished one goes on
 DEFERRALS = "deferrals"  # by version: who has been saving tombstones ahead of their files since
+MANY_USERS = 100  # of a layer
 STATED = "upstream states this digest for the revoked"  # starts the reason of such a hold
 
 
@@ -50,7 +51,7 @@ def add(plan: Overlay, key: bytes, entry: Entry) -> None:
 def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
     """Store a file in the state that its stops give it, and pass those on to its bytes."""
     leaves = [entry, *plan.judging(file := Target.of(entry), key)]
-    if entry.state is State.SEEN and _is_internal(plan.project(entry, key)[1]):
+    if not entry.was_admitted and _is_internal(plan.project(entry, key)[1]):
         plan.amend(key, dropped(entry))  # its name has been taken over
         return
     if is_linked(entry) and not entry.dropped:
@@ -120,7 +121,8 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
     file, bytes_, following = Target.of(entry), Target(digest=entry.digest), []
     links, ruling = images.links_of(plan, key, entry), images.ruling(plan, key, entry)
     plan.files += 6 + len(links.contents) // 2
-    old, is_new = plan.stop_of(entry.digest), bool(links.variants) and not plan.find(key, entry)
+    old, before = plan.stop_of(entry.digest), plan.find(key, entry)
+    is_new, was_deleted = bool(links.variants) and not before, before and before.deletion
     stop = _stop_of_bytes(entry, ruling, [entry, *plan.owners(key)], old)
     if stop and plan.amend(tombstone_key(entry.digest), stop):
         following += [bytes_] * (plan.count_naming(entry.digest) > bool(plan.find(key, entry)))
@@ -129,7 +131,11 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
         following.append(file.release)
         for at, part in images.beside(plan, entry, links.parts, BLOB):
             if entry.state is State.ALLOWED:  # so nothing in it is stopped
-                plan.amend(at, _in_state(part, ruling))
+                plan.amend(at, _in_state(images.needed(part), ruling))
+            elif (
+                was_deleted and not entry.is_stored and plan.count_naming(part.digest) > MANY_USERS
+            ):
+                continue  # or each of them would have all the others read
             elif plan.files < full:
                 _mark_part(plan, at, part, stopped=key)
             else:
@@ -154,7 +160,11 @@ def _mark_manifest(plan: Overlay, key: bytes, entry: Entry, full: int) -> list[T
 
 def _mark_part(plan: Overlay, key: bytes, part: Entry, stopped: bytes = b"") -> None:
     if ruling := images.part_ruling(plan, key, part, stopped):
-        plan.amend(key, _in_state(part, ruling))
+        plan.amend(
+            key, _in_state(part if ruling.state is State.REVOKED else images.needed(part), ruling)
+        )
+    elif deleted := images.as_deleted_part(plan, key, part):
+        plan.amend(key, _in_state(*deleted))
     elif user := next(plan.containing(part.digest, stopped[:RELEASE_BYTES] or key), None):
         drop_part(plan, key, part)
         at, release = plan.release(part, key)  # for a pull that is under way
@@ -235,7 +245,7 @@ def _is_internal(project: Project | None) -> bool:
 
 def dropped(entry: Entry) -> Entry:
     names = entry.ecosystem, entry.project, entry.version, entry.filename
-    return Entry(*names, b"", 0, state=State.SEEN, dropped=True, holds=entry.holds)
+    return Entry(*names, b"", 0, state=State.SEEN, gone=True, holds=entry.holds)
 
 
 def _stop_of_bytes(
@@ -291,8 +301,8 @@ def _in_state(entry: Entry, ruling: Verdict) -> Entry:
     if entry.state is State.REVOKED:
         return entry
     state = ruling.state if ruling.stopped else State.ALLOWED
-    if entry.state is State.SEEN and state is not State.REVOKED:
-        state = State.SEEN  # only admission gives it bytes
+    if entry.state in (State.SEEN, State.DELETED) and state is not State.REVOKED:
+        state = entry.state  # only a write of its own gives it bytes
     return replace(entry, state=state, reason=ruling.reason)
 
 

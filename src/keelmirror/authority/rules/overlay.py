@@ -86,6 +86,7 @@ class Overlay:
         self.oversized = False  # whether a leaf has grown beyond MAX_LEAF_BYTES
         self.unfinished: list[Target] = []  # sweeps that go on in the next version
         self.unreleased: Files = []  # what a release by digest leaves to the next version
+        self.tagged_since: dict[int, set[str]] = {}  # by version: see `deleting`
         # Where to look for leaves that the view lacks.
         self._by_project: defaultdict[bytes, set[bytes]] = defaultdict(set)
         self._by_digest: defaultdict[bytes, set[bytes]] = defaultdict(set)
@@ -143,14 +144,14 @@ class Overlay:
             for digest in leaf.links.contents:
                 self._by_digest[digest].add(key)
         if type(old) is Entry and old.state is State.ALLOWED and type(leaf) is Entry:
-            is_gone = leaf.state is State.SEEN or leaf.digest != old.digest
+            is_gone = not leaf.was_admitted or leaf.digest != old.digest
             if is_gone:  # a record names only the digests that its leaves stop
                 self.doubt(old.digest)
         return old
 
     def begin(self, tally: Tally) -> None:
         """Start on one write's steps."""
-        self.tally, self._earlier = tally, []
+        self.tally, self._earlier, self.tagged_since = tally, [], {}
 
     def undo(self) -> None:
         """Take back the changes since `begin`."""

@@ -5,6 +5,7 @@ from typing import cast
 import msgspec
 
 from keelmirror.authority.rules import (
+    deleting,
     logins,
     marking,
     migration,
@@ -18,6 +19,7 @@ from keelmirror.authority.rules.payload import Format
 from keelmirror.authority.rules.rotation import check_rotation
 from keelmirror.authority.rules.steps import (
     Add,
+    DeleteStep,
     Edit,
     GiveBackStep,
     Migrate,
@@ -36,12 +38,12 @@ from keelmirror.config import CLUSTER_SETTINGS, INTAKES_SETTING, MIRRORS_SETTING
 from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.policy import SIGN_IN_SETTING
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
-from keelmirror.verify.leaves import PREVIOUS_FORMAT, Setting, setting_key
+from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT, Setting, setting_key
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
 from keelmirror.wire.joining import JOINED_SETTING, read_joined, relisted
 from keelmirror.wire.messages import encode
-from keelmirror.wire.writes import MAX_LEAF_BYTES, Set, SignIn, SignOut
+from keelmirror.wire.writes import MAX_LEAF_BYTES, Delete, Set, SignIn, SignOut
 
 
 class DeltaPlan(Overlay):
@@ -75,6 +77,8 @@ class DeltaPlan(Overlay):
             publishing.publish(self, step, self.now)
         elif isinstance(step, StopStep):
             stopping.stop(self, step)
+        elif isinstance(step, DeleteStep):
+            deleting.take(self, step, self.now)
         elif isinstance(step, RevealStep):
             upstream.hold_late_variants(self, *step)
         elif isinstance(step, Sweep):
@@ -126,6 +130,9 @@ class DeltaPlan(Overlay):
         old = self.setting(group, name) if group == TOKEN_SETTINGS else None
         if old and not msgspec.json.decode(old, type=Grant).scopes:
             return  # a withdrawal is final, and an objection would void all of `keel admin resend`
+        is_early = group == TOKEN_SETTINGS and self.format < FORMAT
+        if is_early and "delete" in msgspec.json.decode(value, type=Grant).scopes:
+            raise Objection("rejected", Delete.too_early())  # 0.5.0 could not read the token
         if (group, name) == (CLUSTER_SETTINGS, MIRRORS_SETTING):
             value = relisted(value, read_joined(self.setting(CLUSTER_SETTINGS, JOINED_SETTING)))
         if (group, name) == (CLUSTER_SETTINGS, INTAKES_SETTING):

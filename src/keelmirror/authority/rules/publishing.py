@@ -14,7 +14,16 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.builds import WITH_BUILDS
 from keelmirror.ecosystems.linked import MANIFEST, is_linked
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import NOTICE_ENDED, OWN, Entry, Project, Release, State, Tombstone
+from keelmirror.verify.leaves import (
+    NOTICE_ENDED,
+    OWN,
+    RELEASE_BYTES,
+    Entry,
+    Project,
+    Release,
+    State,
+    Tombstone,
+)
 from keelmirror.verify.verdict import is_revoked
 
 MAX_TAGS = 1000
@@ -33,7 +42,7 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
         claimed = (replace(hold, claimed=bool(hold.id)) for hold in project.holds)
         project = replace(project, holds=tuple(claimed))
     former = plan.find(key, entry)
-    is_own = former and (former.is_own or not project.upstream) and former.state is not State.SEEN
+    is_own = former and (former.is_own or not project.upstream) and former.was_admitted
     old = former if is_own else None
     is_beside = step.beside or bool(old and project.upstream)
     is_new = is_beside and (not old or step.tag) and not step.passed
@@ -52,7 +61,10 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
         old = former if former and former.state is State.REVOKED else None
     if old and old.blob != entry.blob:
         # Poetry's --skip-existing looks for the first words.
-        raise _rejected(entry, "it already exists, taken by other bytes: use a new version")
+        was = "it already exists" + ", although deleted" * bool(old.deletion)
+        raise _rejected(entry, f"{was}, taken by other bytes: use a new version")
+    if judged and not is_linked(entry) and _is_deleted(plan, key, entry):
+        raise _rejected(entry, f"version {entry.version} was deleted: use a new version")
     release_key, release = plan.release(entry, key)
     if not step.passed:  # so no long publish of this project is under way
         unmark(plan, release_key, release)
@@ -70,13 +82,28 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
         plan.restate(project_key, project)
     elif project != known:
         plan.amend(project_key, project)
-    if old:
+    if old and old.deletion:
+        kept = {"published": old.published, "holds": old.holds, "gone": old.gone}
+        add(plan, key, replace(entry, state=State.ALLOWED, role=old.role, **kept))
+    elif old:
         plan.amend(key, replace(old, published=min(entry.published or now, old.published)))
     else:
         published, holds = min(entry.published or now, now), former.holds if former else ()
         add(plan, key, replace(entry, published=published, state=State.ALLOWED, holds=holds))
     if namesakes:
         sweep(plan, Target.of(project), namesakes)
+
+
+def _is_deleted(plan: Overlay, key: bytes, entry: Entry) -> bool:
+    """Whether its version has deleted files, and no other."""
+    found = False
+    rows = plan.view.stored_rows(key[:RELEASE_BYTES])
+    for saved in (leaf for at, _ in rows for leaf in plan.at(at)):
+        if type(saved) is Entry and Target.of(entry).release.names(saved):
+            if saved.is_stored:
+                return False
+            found |= saved.state is State.DELETED
+    return found
 
 
 def _check_advisories(plan: Overlay, key: bytes, entry: Entry, project: Project) -> None:
@@ -95,7 +122,7 @@ def _take_over(plan: Overlay, entry: Entry, project: Project) -> tuple[Project, 
     """
     files: Files = []
     for key, leaf in plan.within(Target.of(project)):
-        if type(leaf) is Entry and leaf.state is State.SEEN:
+        if type(leaf) is Entry and not leaf.was_admitted:
             files.append((key, leaf))
         elif type(leaf) is Entry and not is_revoked(leaf, plan.release(leaf, key)[1]):
             how = "was published beside" if leaf.is_own else "came from"
@@ -136,6 +163,7 @@ def tag(plan: Overlay, step: TagStep) -> None:
     key, project, entry = _own(plan, step.target)
     tags = {name: version for name, version in project.tags.items() if name != step.tag}
     if step.target.version is not None:
+        _refuse_deleted(plan, step.target)
         tags[step.tag] = entry.version
     plan.restate(key, _with_tags(project, tags))
 
@@ -149,7 +177,15 @@ def _tag_image(plan: Overlay, step: TagStep) -> None:
     if project.upstream != step.upstream:
         whose = "an upstream's" if project.upstream else "its publisher's"
         raise Objection("rejected", f"{target.whole}: its tags are {whose}")
+    if target.version and not step.upstream:
+        _refuse_deleted(plan, target)
     images.move_tag(plan, target, step.tag, stated=not step.upstream)
+
+
+def _refuse_deleted(plan: Overlay, version: Target) -> None:
+    """A tag on it would seem to save it."""
+    if (files := plan.files_of(version)) and all(it.deletion for _, it in files):
+        raise Objection("rejected", f"{version} was deleted: publish it again first")
 
 
 def notice(plan: Overlay, step: NoticeStep) -> None:

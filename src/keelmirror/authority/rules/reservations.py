@@ -9,7 +9,7 @@ from hashlib import sha256
 
 from keelmirror.authority.rules import staged_publishes
 from keelmirror.authority.rules.overlay import Overlay
-from keelmirror.authority.rules.steps import Add, DescribeStep, Step, TagStep
+from keelmirror.authority.rules.steps import Add, DeleteStep, DescribeStep, Step, TagStep
 from keelmirror.authority.rules.unfinished import unmark_projects
 from keelmirror.verify.leaves import PROJECT_BYTES
 from keelmirror.wire.messages import encode
@@ -37,7 +37,7 @@ def projects_of(steps: Iterable[Step]) -> Iterator[bytes]:
     for step in steps:
         if type(step) is Add:
             yield step.key[:PROJECT_BYTES]
-        elif isinstance(step, TagStep | DescribeStep):
+        elif isinstance(step, TagStep | DescribeStep | DeleteStep):
             yield step.target.prefix[:PROJECT_BYTES]
 
 
@@ -81,6 +81,9 @@ class Reservations:
                 self.take(self._held[name])
                 return self._held[name]
         return None
+
+    def __bool__(self) -> bool:
+        return bool(self._held)
 
     @property
     def has_interrupted(self) -> bool:

@@ -1,4 +1,7 @@
-"""Making revocations beyond a token's daily limit wait, as holds, until another token asks too."""
+"""Making revocations and deletions beyond a token's daily limit wait until another token asks too.
+
+A revocation is a hold meanwhile.
+"""
 
 from collections.abc import Sequence
 from hashlib import sha256
@@ -6,10 +9,11 @@ from hashlib import sha256
 import msgspec
 from msgspec.structs import replace
 
+from keelmirror.authority.rules import deleting
 from keelmirror.authority.rules.marking import active
 from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.sparing import is_reached
-from keelmirror.authority.rules.steps import Step, StopStep
+from keelmirror.authority.rules.steps import DeleteStep, Step, StopStep
 from keelmirror.authority.rules.stopping import own_leaf, was_rejected
 from keelmirror.config import CLUSTER_SETTINGS, SECOND_PERSON_SETTING
 from keelmirror.ecosystems.linked import MANIFEST, variants_below
@@ -36,6 +40,8 @@ def limit_of(plan: DeltaPlan) -> int | None:
 class SecondPersonRule:
     """For one write. It counts as it plans, so that many small writes get no further than one."""
 
+    _counted = REVOKED_ALONE
+
     def __init__(self, who: str, limit: int, account: str = "") -> None:
         self._digests, self._limit = (sha256(who.encode()).hexdigest()[:32], account), limit
         self._use([])
@@ -53,7 +59,7 @@ class SecondPersonRule:
         alone = []
         self._use(plan.secrets)
         for step in steps:
-            if type(step) is StopStep and self._is_alone(plan, step):
+            if isinstance(step, StopStep | DeleteStep) and self._is_alone(plan, step):
                 alone.append(id(step.op))
             plan.forget()
             if pace.due():
@@ -64,19 +70,21 @@ class SecondPersonRule:
     def permitted(self, plan: DeltaPlan, step: Step) -> Step:
         if plan.secrets != self._secrets:
             self._use(plan.secrets)
-        if type(step) is not StopStep or not self._is_alone(plan, step):
+        if not (isinstance(step, StopStep | DeleteStep) and self._is_alone(plan, step)):
             return step
-        used = self._used(plan)[1]
-        if not self._too_large and used < self._limit and not _is_rejected(plan, step):
+        used, is_rejected = self._used(plan)[1], type(step) is StopStep and _is_rejected(plan, step)
+        if not self._too_large and used < self._limit and not is_rejected:
             # Dated by the last one, so that no 24 hours have more than the limit.
             for counter in (self._names[0], *self._accounts[:1]):
-                plan.put_setting(REVOKED_ALONE, counter, encode((plan.now, used + 1)))
+                plan.put_setting(self._counted, counter, encode((plan.now, used + 1)))
             return step
         self._held.add(id(step.op))
         who = self._names[0]
         if self._accounts:
             accounts = {*_accounts(plan, who), self._accounts[0]}
             plan.put_setting(PROPOSERS, who, encode(sorted(accounts)))
+        if isinstance(step, DeleteStep):
+            return step._replace(proposer=who)
         step = _as_named(plan, step)
         reason = step.op.reason[: MAX_REASON - len(AWAITING)] + AWAITING
         return step._replace(op=replace(step.op, action="hold", reason=reason, proposer=who))
@@ -86,12 +94,19 @@ class SecondPersonRule:
 
     def _used(self, plan: DeltaPlan) -> tuple[int, int]:
         counters = *self._names, *self._accounts
-        saved = filter(None, (plan.setting(REVOKED_ALONE, it) for it in counters))
+        saved = filter(None, (plan.setting(self._counted, it) for it in counters))
         since, used = max((decode(it, tuple[int, int]) for it in saved), default=(0, 0))
         return (since, used) if plan.now < since + DAY else (plan.now, 0)
 
-    def _is_alone(self, plan: DeltaPlan, step: StopStep) -> bool:
-        """Whether it would revoke something new, which nobody else has asked to."""
+    def _is_alone(self, plan: DeltaPlan, step: StopStep | DeleteStep) -> bool:
+        """Whether it would revoke or delete something new, which nobody else has asked to."""
+        if isinstance(step, DeleteStep):
+            if step.op.undo or not (files := deleting.meant(plan, step)):
+                return False
+            saved = plan.setting(deleting.PROPOSED, str(step.target))
+            proposer, when = decode(saved, tuple[str, int]) if saved else ("", 0)
+            asked = [proposer] * (plan.now < when + deleting.WEEK)
+            return self._is_only(plan, asked) and not deleting.is_spared(plan, step, files)
         op, target, *_ = step
         if op.action != "revoke":
             return False
@@ -104,8 +119,17 @@ class SecondPersonRule:
         is_revoked = isinstance(leaf := own[1], Entry | Release) and leaf.state is State.REVOKED
         if is_revoked and not any(is_reached(plan, op, it) for _, it in plan.files_of(target)):
             return False
-        others = {hold.proposer for hold in active(leaf.holds)} - {"", *self._names}
+        return self._is_only(plan, [hold.proposer for hold in active(leaf.holds)])
+
+    def _is_only(self, plan: DeltaPlan, proposers: list[str]) -> bool:
+        others = {*proposers} - {"", *self._names}
         return all({*self._accounts} & {*_accounts(plan, proposer)} for proposer in others)
+
+
+class DeletionRule(SecondPersonRule):
+    """It counts apart, or cleaning up could use up what an urgent revocation needs."""
+
+    _counted = "deleted-alone"
 
 
 def _as_named(plan: DeltaPlan, step: StopStep) -> StopStep:

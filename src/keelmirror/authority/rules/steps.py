@@ -12,6 +12,7 @@ from keelmirror.config import (
     CLUSTER_SETTINGS,
     DATE_SUFFIX,
     INTAKES_SETTING,
+    KEEP_DELETED_SETTING,
     MIRRORS_SETTING,
     MOVES_SETTING,
     SECOND_PERSON_SETTING,
@@ -30,6 +31,7 @@ from keelmirror.errors import KeelError, UsageError
 from keelmirror.node.private_names import SEALED
 from keelmirror.trust.policy import SIGN_IN_SETTING, SignInPolicy
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, Scope
+from keelmirror.verify.beats import Count
 from keelmirror.verify.leaves import FORMAT, Blob, Entry, Links, State, file_key
 from keelmirror.verify.roots import TUF_SETTINGS
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, SealedWebhooks
@@ -96,6 +98,12 @@ class StopStep(NamedTuple):
     limited: Grant | None = None  # its token's, if that may stop only some names
     read: Read = Read()
     rest: Sequence[tuple[bytes, Entry]] = ()  # the files that a release by digest has yet to reach
+
+
+class DeleteStep(NamedTuple):
+    op: writes.Delete
+    target: Target
+    proposer: str = ""  # a pseudonym of its token, if it has to wait for a second person
 
 
 class TagStep(NamedTuple):
@@ -181,6 +189,7 @@ Step = (
     IntakeStep
     | RevealStep
     | StopStep
+    | DeleteStep
     | TagStep
     | NoticeStep
     | GiveBackStep
@@ -202,7 +211,7 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
             if op.claim:
                 _require(grant, "revoke")
                 require_name(grant, Target(op.entry.ecosystem, project))
-            entry = msgspec.structs.replace(op.entry, dropped=False, published=op.dated)
+            entry = msgspec.structs.replace(op.entry, gone=False, published=op.dated)
             step = _linked(_add(entry, project, op.tag), op)
             return step._replace(claim=op.claim, beside=isinstance(op, writes.PublishBeside))
         if isinstance(op, writes.GiveBack):  # after which a stranger's releases may install
@@ -220,6 +229,8 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
             return RevealStep(index, read_manifest(op.index).contents.variants)
         if isinstance(op, writes.Stop):
             return _stop(op, grant)
+        if isinstance(op, writes.Delete):
+            return _delete(op, grant)
         if isinstance(op, Set):
             return _set(op, grant, ops)
         if isinstance(op, writes.FinishUpgrade):
@@ -333,6 +344,8 @@ def _add(entry: Entry, project: str, tag: str = "", *, upstream: bool = False) -
     entry = msgspec.structs.replace(
         entry, project=project, reason="", holds=(), manifest_stopped=False, role=kind.role(entry)
     )
+    if type(entry.gone) is not bool:  # only the leader deletes
+        entry = msgspec.structs.replace(entry, gone=False)
     if tag := tag if kind.has_tags else "":
         kind.check_tag(tag)
     return Add(key, entry, tag, upstream)
@@ -377,6 +390,19 @@ def _stop(op: writes.Stop, grant: Grant) -> StopStep:
     return StopStep(op, target, target.prefix, grant)
 
 
+def _delete(op: writes.Delete, grant: Grant) -> DeleteStep:
+    if "admin" not in grant.scopes:
+        _require(grant, "delete")
+    if (target := parse_target(op.target)).version is None:
+        raise UsageError(f"{target} is no version and no file")
+    if not grant.may_publish(name := f"{target.ecosystem}/{target.project}"):
+        only = " or ".join(grant.publishable)
+        raise Objection(
+            "forbidden", f"the token of {grant.name} may not delete {name}: only {only}"
+        )
+    return DeleteStep(op, target)
+
+
 def _set(op: Set, grant: Grant, ops: Sequence[AnyOp]) -> Set | Rotate:
     _require(grant, "admin")
     if len(op.value) > MAX_SETTING_BYTES or len(op.name) > 255 or len(ops) > writes.ENTRY_FILES:
@@ -394,6 +420,7 @@ def _set(op: Set, grant: Grant, ops: Sequence[AnyOp]) -> Set | Rotate:
             MIRRORS_SETTING: list[Peer],
             SIGNERS_SETTING: list[Peer],
             MOVES_SETTING: Moves,
+            KEEP_DELETED_SETTING: Count,
         }
         shapes |= {WEBHOOKS_SETTING: SealedWebhooks, INTAKES_SETTING: list[Peer]}
         shapes |= {op.name: int} if op.name.endswith(DATE_SUFFIX) else {}

@@ -595,7 +595,7 @@ def holders(plan: Overlay, target: Target) -> Holders:
         for key, it in plan.under(target.prefix)
         if isinstance(it, _HOLDERS)
         and it.holds
-        and target.includes(replace(it, dropped=False) if isinstance(it, Entry) else it)
+        and target.includes(replace(it, gone=False) if isinstance(it, Entry) else it)
     ]
 
 

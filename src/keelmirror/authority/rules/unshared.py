@@ -71,6 +71,7 @@ class Unshared:
     lines: list[bytes] = field(default_factory=list)  # the keys of its events, newest first
     keys: dict[bytes, int] = field(default_factory=dict)  # when it last changed each
     published: dict[bytes, int] = field(default_factory=dict)  # or first published it
+    stored: set[bytes] = field(default_factory=set)  # those that it published, admitted or restored
     notices: dict[bytes, int] = field(default_factory=dict)  # or the notice there
     tags: defaultdict[bytes, dict[str, int]] = field(default_factory=lambda: defaultdict(dict))
     decisions: dict[bytes, list[Decision]] = field(default_factory=dict)
@@ -93,6 +94,7 @@ class Unshared:
         with suppress(KeelError):  # a setting is no target
             keys += (own_key(parse_target(it).prefix) for it in event.subjects)
         tag, decision = _tag_of(event), Decision(event.version, time, event.action == "hold")
+        self.stored.update(keys if event.action in ("publish", "admit", "undelete") else ())
         for key in keys:
             self.keys[key] = max(time, self.keys.get(key, 0))
             self.projects.add(project := key[:PROJECT_BYTES])

@@ -127,6 +127,12 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
         return None  # an installer could prefer upstream's file to the company's of that version
     if old := plan.find(key, entry):
         entry = replace(entry, holds=old.holds)
+    if old and old.deletion and entry.state is not State.SEEN and old.blob == entry.blob:
+        return add(
+            plan, key, replace(entry, published=old.published, gone=old.gone, state=State.ALLOWED)
+        )
+    if old and old.deletion:  # its digest stays known, whatever upstream says of it now
+        return None
     if old and old.digest and old.disputed and entry.state is State.SEEN and not entry.dropped:
         if not entry.inspected:  # its digest is still to be checked
             entry = replace(entry, origin=old.origin) if entry.digest == old.digest else entry

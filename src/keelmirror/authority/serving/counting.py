@@ -26,7 +26,7 @@ def blobs_named(leaves: Iterable[Leaf], files: bool = True) -> list[Blob]:
     for leaf in leaves:
         if type(leaf) is Entry and leaf.state is not State.REVOKED:
             blobs += leaf.attachments
-            if files and leaf.state is not State.SEEN:
+            if files and leaf.has_bytes:
                 blobs.append(leaf.blob)
         elif type(leaf) is Project and leaf.document:
             blobs.append(leaf.document)

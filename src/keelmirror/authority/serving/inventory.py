@@ -49,7 +49,7 @@ COLLECT_AGES = 40  # orphans are looked for once in this many `max-age`: an hour
 def _is_named(view: View, digest: bytes) -> bool:
     """Not by the cache of sizes, which keeps a page or a manifest that has been replaced."""
     found = view.blob(digest)
-    return found is not None and found[0] in (State.ALLOWED, State.HELD)
+    return found is not None and found[0] is not State.REVOKED
 
 
 def _in_turn(urls: list[str], turn: int) -> list[str]:

@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Collection, Sequence
 
 from aiohttp import web
 
 from keelmirror.authority.blobs.origin import LOOKUP, NoRoom, OriginStore
 from keelmirror.authority.replication.sequencer import Deposed, Sequencer
+from keelmirror.authority.rules.deleting import FREED_IN
 from keelmirror.authority.serving.stores.regional import RegionalCopy
 from keelmirror.consensus.driver import LogStatus
 from keelmirror.consensus.replica import Role
@@ -26,10 +28,12 @@ RECEIPT = "/v1/receipt"  # Wanted; Receipt
 KEPT_ENTRIES = 2000  # for how long a receipt promises to keep bytes that no entry names
 PATIENCE = 30
 RETRY_SECONDS = 0.25
+ERASING_SECONDS = 10
 
 
 class WantedBlobs(Packed, frozen=True):
     blobs: list[Blob]
+    freed_in: int = 0  # the last version that may have freed some of them
 
 
 class Receipt(Packed, frozen=True):
@@ -74,7 +78,12 @@ class Copier:
     ) -> None:
         self.origin, self._caller, self._settings, self._status = origin, caller, settings, status
 
-    async def receipt(self, blobs: Sequence[Blob]) -> Receipt:
+    async def receipt(self, blobs: Sequence[Blob], freed_in: int = 0) -> Receipt:
+        deadline = time.monotonic() + ERASING_SECONDS
+        while self.origin.erased_until < freed_in:
+            if time.monotonic() > deadline:
+                raise Deposed("this replica has yet to erase what was freed")
+            await asyncio.sleep(0.02)
         status = self._status()
         if status.incarnation is None:
             raise Deposed("this replica is recovering")
@@ -83,7 +92,8 @@ class Copier:
 
     async def serve_receipt(self, request: web.Request) -> web.Response:
         try:
-            return reply(await self.receipt((await read_message(request, WantedBlobs)).blobs))
+            wanted = await read_message(request, WantedBlobs)
+            return reply(await self.receipt(wanted.blobs, wanted.freed_in))
         except KeelError as error:
             raise web.HTTPServiceUnavailable(text=str(error)) from None
 
@@ -98,7 +108,8 @@ class Copier:
 
         Where there are stores, those of `admitted` must also be in two regions.
         """
-        own = await self.receipt(blobs)
+        freed_in = max(sequencer.freed_in, int(sequencer.plan().setting(*FREED_IN) or 0))
+        own = await self.receipt(blobs, freed_in)
         if own.lacking:
             if await self.origin.lacking(own.lacking):
                 return None
@@ -108,7 +119,7 @@ class Copier:
         copy = RegionalCopy(self.origin, [blob for blob in blobs if blob in admitted], advanced)
         backing.apart, copying = copy.is_apart, False
         copies = {
-            asyncio.create_task(self._copy(peer, blobs, backing, advanced))
+            asyncio.create_task(self._copy(peer, WantedBlobs(blobs, freed_in), backing, advanced))
             for peer in self._settings.peers
         }
         try:
@@ -132,11 +143,12 @@ class Copier:
         return backing
 
     async def _copy(
-        self, peer: int, blobs: list[Blob], backing: Backing, advanced: Callable[[], None]
+        self, peer: int, wanted: WantedBlobs, backing: Backing, advanced: Callable[[], None]
     ) -> bool:
         """Try until a peer has given its receipts. False if the fault lies with our own copy."""
         url = self.origin.signed_catalog.config.authorities[peer].url
-        parts = [blobs[at : at + LOOKUP] for at in range(0, len(blobs), LOOKUP)]
+        starts = range(0, len(wanted.blobs), LOOKUP)
+        parts = [WantedBlobs(wanted.blobs[at : at + LOOKUP], wanted.freed_in) for at in starts]
         watchdog = Watchdog(PATIENCE, advanced)
         while True:
             try:
@@ -158,13 +170,11 @@ class Copier:
             except KeelError:
                 return False
 
-    async def _fill(self, url: str, blobs: list[Blob], watchdog: Watchdog) -> Receipt:
+    async def _fill(self, url: str, wanted: WantedBlobs, watchdog: Watchdog) -> Receipt:
         caller, store = self._caller, self.origin.store
         sent: list[Blob] = []
         while True:
-            receipt = await caller.call(
-                url, RECEIPT, WantedBlobs(blobs), Receipt, patience=PATIENCE
-            )
+            receipt = await caller.call(url, RECEIPT, wanted, Receipt, patience=PATIENCE)
             if not receipt.lacking:
                 return receipt
             if sent:

@@ -41,6 +41,7 @@ from keelmirror.authority.rules.steps import (
     TagStep,
     step_of,
 )
+from keelmirror.authority.serving.deleting import save_deletions
 from keelmirror.authority.serving.image_copies import Identities
 from keelmirror.authority.serving.receipts import Backing, Copier
 from keelmirror.blobs.store import DiskTrouble
@@ -77,7 +78,7 @@ async def serve_write(
     sequencer: Sequencer, copier: Copier, request: web.Request
 ) -> web.StreamResponse:
     grant = request[GRANT]
-    if not {"publish", "revoke", "admin", "intake", "replica"} & set(grant.scopes):
+    if not {"publish", "revoke", "delete", "admin", "intake", "replica"} & set(grant.scopes):
         raise web.HTTPForbidden(text=f"the token of {grant.name} may not write")
     write = await read_message(request, Write, writes.MAX_WRITE_BYTES, steady=True)
 
@@ -98,6 +99,8 @@ async def serve_write(
     advanced, saved = asyncio.Event(), _once_a_turn(sequencer.plan)
 
     async def save(write: Write) -> Outcome:  # its time slice starts with its task
+        if writes.Delete in map(type, write.ops):
+            return await save_deletions(sequencer, write, grant, advanced.set, is_granted)
         writing = Writing(sequencer, copier, advanced.set, is_granted, saved)
         return await writing.run(write, grant, burst=advanced)
 

@@ -28,6 +28,9 @@ def refusal_of(target: Target, verdict: Verdict, position: int = -1) -> Refusal 
         return None
     if verdict.state is State.SEEN and target.version is None:
         return None
+    if verdict.state is State.DELETED:
+        refusal = _refusal(target, Cause.UNLISTED, "unlisted", "it was deleted", position)
+        return refusal._replace(next_step="use another version, or publish the same files again")
     reason = f"the catalog has no {target.filename or 'such release'}"
     reason = "not yet admitted from upstream" if verdict.state is State.SEEN else reason
     return _refusal(target, Cause.UNLISTED, "unlisted", reason, position)

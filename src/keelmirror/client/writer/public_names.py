@@ -15,7 +15,7 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.builds import WITH_BUILDS, is_build
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refused, Rejected
-from keelmirror.verify.leaves import Entry, Project, State
+from keelmirror.verify.leaves import Entry, Project
 from keelmirror.wire.queries import ASKED_RELEASES, KNOWN_RELEASES, UpstreamQuery
 
 AT_ONCE = 50  # projects in one query, whose pages intake may have to read
@@ -34,7 +34,7 @@ async def standings(client: Client, projects: Sequence[Target]) -> list[Standing
     for project, leaves in zip(projects, found, strict=True):
         leaves = list(filter(project.includes, leaves))
         is_internal = any(type(it) is Project and not it.upstream for it in leaves)
-        files = (it for it in leaves if type(it) is Entry and it.state is not State.SEEN)
+        files = (it for it in leaves if type(it) is Entry and it.was_admitted)
         own = frozenset(it.version for it in files if is_internal or it.is_own)
         result.append(Standing(is_internal, own))
     return result

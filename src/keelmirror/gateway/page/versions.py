@@ -128,6 +128,8 @@ class Versions:
         row = Row(version, ALLOWED, notice=own.notice if own else None, published=published)
         if verdict.state is State.SEEN:
             row.state = ALLOWED if allowed_files(files) else UPSTREAM
+        elif verdict.state is State.DELETED:
+            row.state = "deleted"
         elif refusal := refusal_of(release, verdict):
             graph = ecosystem(release.ecosystem).graph_suffixes
             others = (it for it in files if not (is_stopped(it) or it.filename.endswith(graph)))

@@ -54,9 +54,11 @@ class Search:
             self.overflowed = True
 
 
-def search(folder: Path, digests: list[bytes], since: int, lost: int = 0) -> Fetchers:
+def search(
+    folder: Path, digests: list[bytes], since: int, lost: int = 0, found: Search | None = None
+) -> Fetchers:
     """`lost` counts unrecorded downloads that the log itself may not know of yet."""
-    found = Search(digests, since)
+    found = found or Search(digests, since)
     with locked(folder / "lock"):  # so that no batch is half written, and no segment goes
         paths = segments.listed(folder)
         first = max(sum(int(path.name) < since for path in paths) - 1, 0)

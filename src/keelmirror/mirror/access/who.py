@@ -89,7 +89,7 @@ class WhoHandler:
         revoked = set[str]()  # which may never have been admitted
         for digest in names:
             for entry in self._entries(Target(digest=digest)):
-                if entry.state is not State.SEEN:
+                if entry.was_admitted:
                     known = entry.published < self._signed_catalog.now()
                     files[name := str(Target.of(entry))] = entry.published if known else 0
                     revoked.update([name] if entry.state is State.REVOKED else [])

@@ -16,7 +16,7 @@ from keelmirror.mirror.installs.database import FAILURES
 from keelmirror.mirror.installs.search import Criterion, Question, release_id
 from keelmirror.node.metrics import REPORTS_UNWRITTEN_SINCE
 from keelmirror.node.server import Server, read_message, read_targets, reply
-from keelmirror.verify.leaves import AuditEvent, Entry, FileRole, State
+from keelmirror.verify.leaves import AuditEvent, Entry, FileRole
 from keelmirror.wire import installs
 from keelmirror.wire.incidents import Who
 from keelmirror.wire.installs import (
@@ -56,7 +56,7 @@ class InstallQueryHandler(WhoHandler):
             criteria.append(_criterion(wanted, target, entries))
             names.update((it.digest, str(Target.of(it))) for it in entries if it.digest)
             unlisted += [] if entries or target.digest else [wanted.target]
-            are_admitted &= any(it.state is not State.SEEN for it in entries)
+            are_admitted &= any(it.was_admitted for it in entries)
             await asyncio.sleep(0)
         is_written = await writing
         async with self._searching:

@@ -18,6 +18,7 @@ from keelmirror.mirror.access.census import CensusTaker
 from keelmirror.mirror.access.gateways import add_gateway_routes
 from keelmirror.mirror.access.log import AccessLog
 from keelmirror.mirror.access.machine_names import MachineNamer
+from keelmirror.mirror.access.served import ServedHandler
 from keelmirror.mirror.access.who import WhoHandler
 from keelmirror.mirror.fill.repair import serve_holdings
 from keelmirror.mirror.fill.supply import FillRequests, MirrorSupply
@@ -44,6 +45,7 @@ from keelmirror.node.tuf_routes import add_tuf_routes
 from keelmirror.verify.beats import Beat
 from keelmirror.wire import incidents, messages
 from keelmirror.wire.census import CENSUS, MACHINE_NAMES, TOKEN_CENSUS, Census, TokenCensus
+from keelmirror.wire.deleting import SERVED
 from keelmirror.wire.hints import Hint
 from keelmirror.wire.http import Caller
 from keelmirror.wire.messages import Popular, Time, TimeAsk
@@ -135,6 +137,7 @@ class Front:
             WhoHandler(signed_catalog, access_log).serve,
             always=True,
         )
+        server.route("POST", SERVED, None, ServedHandler(signed_catalog, access_log).serve)
         server.route("POST", incidents.LOG, "audit", partial(serve_log, signed_catalog))
         freshness = Freshness(signed_catalog, lambda: self.resumed)
         service.add_routes(server, "read", guard=lambda it: admission.guard(freshness.guard(it)))

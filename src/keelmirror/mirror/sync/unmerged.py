@@ -1,4 +1,4 @@
-"""The holds, withdrawals and publishes that only a node's catalog from before a restore has."""
+"""The writes that only a node's catalog from before a restore has."""
 
 from collections.abc import Iterator
 
@@ -9,6 +9,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import (
     PROJECT_BYTES,
+    Deletion,
     Entry,
     HeldBytes,
     Hold,
@@ -41,10 +42,19 @@ def lacking_writes(old: View, new: View) -> Iterator[str]:
             records = (it for other in there for it in _persons(other))
             if not any(it == hold or it.since > hold.since for it in records):
                 yield f"hold {name}"
-        if type(leaf) is Entry and _is_published(old, key, leaf):
+        if type(leaf) is Entry and type(leaf.gone) is Deletion:
+            others = (it for it in there if type(it) is Entry and it.digest == leaf.digest)
+            if all(_deletions(it) < _deletions(leaf) for it in others):
+                yield f"{'delete' if leaf.deletion else 'publish'} {name}"
+        elif type(leaf) is Entry and _is_published(old, key, leaf):
             is_listed = any(type(it) is Entry and _is_published(new, key, it) for it in there)
             if not (is_listed or new.tombstone(leaf.digest)):
                 yield f"publish {name}"
+
+
+def _deletions(entry: Entry) -> tuple[int, bool]:
+    """It grows as a file is deleted and restored."""
+    return (entry.gone.time, not entry.deletion) if type(entry.gone) is Deletion else (0, False)
 
 
 def _grant(value: bytes) -> Grant:

@@ -4,7 +4,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from keelmirror.catalog.view import View
-from keelmirror.verify.leaves import Blob, Entry, State
+from keelmirror.verify.leaves import Blob, Deletion, Entry, State
 
 MOST_ENTRIES = 1000  # that are looked at; a million files may share one manifest
 
@@ -15,7 +15,7 @@ class Stored(NamedTuple):
 
 
 def is_admitted(entry: Entry) -> bool:
-    return entry.state in (State.ALLOWED, State.HELD)
+    return entry.has_bytes
 
 
 def stored_as(view: View, digest: bytes) -> Stored | None:
@@ -36,4 +36,12 @@ def is_erasable(view: View, digest: bytes) -> bool:
     if view.tombstone(digest):
         return True
     found = view.blob(digest)
-    return found is not None and found[0] is State.REVOKED and not view.entries_of(digest)
+    if found is None:
+        return view.is_freed(digest)
+    return found[0] is State.REVOKED and not view.entries_of(digest)
+
+
+def freed_at(view: View, digest: bytes) -> int:
+    """When these bytes were last freed, if ever."""
+    entries = islice(view.naming(digest), MOST_ENTRIES)
+    return max((it.gone.freed for _, it in entries if type(it.gone) is Deletion), default=0)

@@ -79,5 +79,10 @@ class Stores:
             status.places = [store.config.place_id for store in self._stores]
             both = zip(self._stores, self._upkeep, strict=True)
             status.filled = [store.config.place_id for store, it in both if it.is_filled()]
+            status.store_space = {
+                store.config.name: (max(0, size - it.used), size)
+                for store, it in zip(self._stores, self._upkeep, strict=True)
+                if (size := store.config.capacity) and it.used >= 0
+            }
             status.stranded = self._offloader.stranded()
             status.warnings += filter(None, (store.warning() for store in self._stores))

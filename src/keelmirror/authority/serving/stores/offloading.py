@@ -1,11 +1,12 @@
 """Copying blobs into the stores, repairing them there, and freeing the replica's disk."""
 
 import asyncio
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from keelmirror.authority.blobs.origin import LOOKUP, OriginStore
-from keelmirror.authority.blobs.stores.contents import is_offloadable, stored_as
+from keelmirror.authority.blobs.stores.contents import freed_at, is_offloadable, stored_as
 from keelmirror.authority.blobs.stores.store import ObjectStore, in_two_regions
 from keelmirror.authority.rules.lost_files import is_lost
 from keelmirror.authority.serving.inventory import COLLECT_AGES, BlobInventory
@@ -18,6 +19,7 @@ WORKERS = 8
 ENOUGH_PENDING = 2000  # a scan or an audit waits above this
 MOST_PENDING = 100_000  # any more are left to a scan
 FIRST_DELAY = 0.5
+RETURNED_AGES = 960  # a day, in `max-age`
 LONGEST_AGES = 10  # between two attempts, in `max-age`
 
 
@@ -162,7 +164,9 @@ class Offloader:
         else:
             holders = await self._confirm(blob, stores)
             done = in_two_regions(holders)
-        if stored.is_file and in_two_regions(holders):
+        # A leader that was paused may still send the stores its delete of bytes that are back.
+        is_settled = freed_at(self._view(), digest) + RETURNED_AGES * self._max_age < time.time()
+        if stored.is_file and in_two_regions(holders) and is_settled:
             self._spare.append(digest)
         return done
 

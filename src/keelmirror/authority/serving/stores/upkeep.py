@@ -1,4 +1,4 @@
-"""The leader's work on each store: erasing what is revoked, and finding lost and bad copies."""
+"""The leader's work on each store: erasing what has gone, and finding lost and bad copies."""
 
 import asyncio
 import time
@@ -12,6 +12,8 @@ from keelmirror.authority.blobs.stores.bucket import PART_BYTES
 from keelmirror.authority.blobs.stores.contents import is_admitted, is_erasable
 from keelmirror.authority.blobs.stores.store import ObjectStore
 from keelmirror.authority.replication.epochs import owns_stores
+from keelmirror.authority.rules.deleting import FREED_IN
+from keelmirror.authority.serving.freeing import freed_in
 from keelmirror.authority.serving.stores.offloading import Offloader
 from keelmirror.catalog.tables import DIGEST_HINT
 from keelmirror.node.lanes import each
@@ -47,6 +49,7 @@ class StoreUpkeep:
         self._unaudited, self._erasing, self._uploads_due = True, False, False
         self._audited = b""  # the digest that the pass under way has reached
         self._pass_began, self._pass_is_whole = 0.0, False  # whole if it has met no outage
+        self._counted, self.used = 0, -1  # its bytes: in that pass so far, and by the last
         store.on_doubt, store.on_recovery = offloader.doubt, self._catch_up
 
     def backlog(self) -> int:
@@ -97,6 +100,12 @@ class StoreUpkeep:
                 self._store.revoked.update(blob.digest for blob in entry.attachments)
             if pace.due():
                 await pace.rest()
+        for each_version in range(self._erased + 1, int(self._view().setting(*FREED_IN) or 0) + 1):
+            if (files := freed_in(self._view(), each_version)) is None:
+                self._catch_up()
+                break
+            self._store.revoked.update(digest for it in files for digest in it.digests)
+            await pace.rest()
         self._erased = version
 
     async def _erase(self) -> None:
@@ -119,7 +128,9 @@ class StoreUpkeep:
             if store.down or self._is_claimed(digest):
                 return
             store.revoked.discard(digest)  # first, since a late upload adds it again
-            if is_erasable(self._view(), digest):
+            # Freed bytes can come back, which only the leader is sure to know.
+            is_sure = self._leading() or self._view().blob(digest)
+            if is_sure and is_erasable(self._view(), digest):
                 store.erasing.add(digest)
                 try:
                     with or_later([digest]):
@@ -155,7 +166,7 @@ class StoreUpkeep:
             if self._leading() != led and (led := not led):
                 self._catch_up()
             if not led:
-                self._store.unaudited = ""
+                self._store.unaudited, self.used = "", -1
             if led and self._store.usable and (began := time.monotonic()) >= self._audit_at:
                 self._audit_at = float("inf")
                 if not self._audited:
@@ -202,8 +213,10 @@ class StoreUpkeep:
             store.revoked.update(it for it in sizes if is_erasable(self._view(), it))
             if not await compare(sizes, max([self._audited, *sizes])):
                 return False
+            self._counted += sum(filter(None, sizes.values()))
         if done := await compare({}, LAST):
             self._audited, self._uploads_due = b"", True
+            self.used, self._counted = self._counted, 0
         return done
 
     async def _named(self, after: bytes, until: bytes) -> AsyncGenerator[Blob]:

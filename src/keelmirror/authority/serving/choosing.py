@@ -1,0 +1,296 @@
+"""Choosing what `keel delete` and `keel prune` take. It runs in a process of its own.
+
+The leader looks again as it saves, for what may have changed since: see `rules.deleting`.
+"""
+
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from keelmirror.catalog.store import Catalog
+from keelmirror.catalog.view import View
+from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.linked import BLOB, digest_in, is_linked, is_tag, version_of
+from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.ecosystems.versions import ProjectVersions, Version, is_removed
+from keelmirror.node.long_answers import write_parts
+from keelmirror.node.usage import projects_below, read_versions
+from keelmirror.verify.leaves import KEY_BYTES, RELEASE_BYTES, AuditEvent, Entry, State
+from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
+from keelmirror.wire.deleting import HINT_BYTES, Choice, Choose
+from keelmirror.wire.messages import decode
+from keelmirror.wire.writes import MAX_DELETED
+
+Rows = Iterator[Choice | None]  # None only shows progress
+
+
+@dataclass(slots=True)
+class _Taken:
+    target: Target
+    files: list[Entry]  # that its op names
+    within: list[Entry] = field(default_factory=list)  # of an image, and not its layers
+    tagged: tuple[bytes, ...] = ()
+    layers: list[Entry] = field(default_factory=list)
+    unsure: bool = False
+
+
+class _Project(ProjectVersions):
+    @cached_property
+    def tags(self) -> dict[str, str]:
+        """A tag of each version that has one."""
+        if is_linked(self.project):
+            return {it.links.points_to: name for name, it in self.all.items() if it.links.points_to}
+        usable = {it.version for it in self.files() if it.standing in (State.ALLOWED, State.SEEN)}
+        implied = ecosystem(self.project.ecosystem).implied_tags(self.leaf.tags, usable)
+        tags = *implied.items(), *self.leaf.tags.items()
+        return {self.identity(version): tag for tag, version in tags}
+
+    @cached_property
+    def indexes(self) -> dict[str, set[str]]:
+        """By manifest, the stored ones that have it."""
+        found = defaultdict[str, set[str]](set)
+        for name, version in self.all.items():
+            for variant in version.links.variants if version.stored else ():
+                found[version_of(variant)].add(name)
+        return found
+
+    def closure(self, name: str) -> list[str]:
+        """With all the stored manifests that belong to it."""
+        found = [name]
+        for each in found:
+            found += (it for it in self.within(each) if it not in found)
+        return found
+
+    def named(self, name: str) -> Target:
+        files = self.all[name].files
+        return Target(self.project.ecosystem, self.project.project, files[0].version)
+
+
+class Chooser:
+    def __init__(self, view: View, ask: Choose) -> None:
+        self._view, self._ask, self._served = view, ask, set(ask.served)
+        self._taken: list[_Taken] = []
+        self._stored_in: dict[bytes, int] = {}  # by a version's prefix: see `_read_log`
+        self._log = view.acts("publish")
+
+    def rows(self) -> Rows:
+        if self._ask.targets:
+            yield from self._named()
+        else:
+            for project in projects_below(self._view, self._ask.prefix):
+                yield from read_versions(self._view, found := _Project(project))
+                yield from self._pruned(found)
+        yield from self._sized()
+
+    def _choice(self, target: Target, fate: Any, why: str = "") -> Choice:
+        return Choice(str(target), fate, why, self._view.version)
+
+    def _is_meant(self, file: Entry) -> bool:
+        is_layer = file.filename == BLOB and is_linked(file)
+        return not is_layer and (file.is_kept if self._ask.undo else file.is_stored)
+
+    # By name
+
+    def _named(self) -> Rows:
+        by_project = defaultdict[Target, list[Target]](list)
+        for target in map(parse_target, self._ask.targets):
+            rows = self._view.entries_of(target.digest) if target.digest else ()
+            files = [Target.of(it) for _, it in rows if it.was_admitted]
+            yield None if target.project or files else self._choice(target, "unlisted")
+            for each in [target] if target.project else files:
+                by_project[each.whole].append(each)
+        for project, targets in by_project.items():
+            yield from read_versions(self._view, found := _Project(project))
+            wanted = dict[tuple[str, str | None], Target]()
+            for target in targets:
+                names = self._versions_of(found, target)
+                yield None if names else self._choice(target, "unlisted")
+                wanted |= {(it, target.filename): target for it in names}
+            whole = {name for name, filename in wanted if not filename or is_linked(project)}
+            taken = list[_Taken]()
+            for (name, filename), target in wanted.items():
+                if filename is None or is_linked(project):
+                    yield self._take_named(found, name, None, whole, taken)
+                elif name not in whole:
+                    yield self._take_named(found, name, target.filename, whole, taken)
+            self._take(found, taken)
+
+    def _versions_of(self, found: _Project, target: Target) -> list[str]:
+        if target.version is None:
+            if self._ask.undo:
+                return [
+                    name for name, it in found.all.items() if any(map(self._is_meant, it.files))
+                ]
+            return found.outermost()
+        name, kind = found.identity(target.version), ecosystem(target.ecosystem)
+        if is_tag(target) and name in found.all:
+            name = found.all[name].links.points_to
+        builds = [it for it in found.all if kind.series(it) == name] if target.is_series else []
+
+        def is_known(version: Version) -> bool:
+            return any(
+                target.filename in (None, it.filename) for it in version.files if not it.dropped
+            )
+
+        return [it for it in (name, *builds) if it in found.all and is_known(found.all[it])]
+
+    def _take_named(
+        self, found: _Project, name: str, filename: str | None, whole: set[str], taken: list[_Taken]
+    ) -> Choice | None:
+        files = [it for it in found.all[name].files if filename in (None, it.filename)]
+        target = Target.of(files[0]) if filename else found.named(name)
+        if is_linked(target) and all(it.filename == BLOB for it in files):
+            return self._choice(target, "refused", "it is a layer, which goes with its last image")
+        if not (meant := [*filter(self._is_meant, files)]):
+            if self._ask.undo and any(it.is_freed and it.state is State.DELETED for it in files):
+                return self._choice(target, "refused", "its bytes are freed: publish it again")
+            return self._choice(target, "unchanged", _state_of(files))
+        if not self._ask.undo and (indexes := found.indexes.get(name)):
+            if others := indexes - whole:
+                return self._choice(target, "refused", f"the index {min(others)} has it")
+            if name not in found.tags:
+                return None  # it goes with them
+        taken.append(_Taken(target, meant))
+        return None
+
+    # By count and age
+
+    def _pruned(self, found: _Project) -> Rows:
+        names, keep, taken = found.outermost(), self._ask.keep, list[_Taken]()
+        if len(names) <= keep:
+            return
+        dates = {name: max(it.published for it in found.all[name].stored) for name in names}
+        usable = {it for it in names if _is_usable(found.all[it])}
+        # Stopped versions do not count, or those that are kept might all be of no use.
+        newest = sorted((dates[it] for it in usable), reverse=True)[:keep]
+        if len(newest) < keep:
+            return
+        names = [it for it in names if not keep or dates[it] <= newest[-1]]
+        if keep:
+            tied = [it for it in names if dates[it] == newest[-1]]
+            if len(tied) > (count := newest.count(newest[-1])):
+                yield from self._read_log({found.named(it).prefix for it in tied}, newest[-1])
+                tied.sort(key=lambda it: self._order(found.named(it)), reverse=True)
+            last = [at for at, it in enumerate(tied) if it in usable][count - 1]
+            kept = {*tied[: last + 1]}
+            names = [it for it in names if it not in kept]
+        unsure = found.leaf.upstream and is_linked(found.project)
+        latest = time.time() - self._ask.older_than if self._ask.older_than else float("inf")
+        for name in sorted((it for it in names if dates[it] < latest), key=dates.__getitem__):
+            if why := self._why_spared(found, name):
+                yield self._choice(found.named(name), "spared", why)
+            else:
+                yield None
+                taken.append(_Taken(found.named(name), found.all[name].stored, unsure=unsure))
+        self._take(found, taken)
+
+    def _read_log(self, prefixes: set[bytes], date: int) -> Iterator[None]:
+        """Dates are whole seconds, so the log says which of these was published last."""
+        waiting = prefixes - self._stored_in.keys()
+        while waiting and (row := next(self._log, None)):
+            yield None
+            for event in (it for it in self._view.at(row[1]) if isinstance(it, AuditEvent)):
+                for at in range(0, len(event.keys), KEY_BYTES):
+                    self._stored_in.setdefault(
+                        it := event.keys[at : at + RELEASE_BYTES], event.version
+                    )
+                    waiting.discard(it)
+                if event.time < date:
+                    return
+
+    def _order(self, version: Target) -> tuple[int, bool, Any]:
+        order = ecosystem(version.ecosystem).version_order(version.version or "")
+        stored_in = self._stored_in.get(version.prefix, 0)
+        return stored_in, order is not None, version.version if order is None else order
+
+    def _why_spared(self, found: _Project, name: str) -> str:
+        version = found.all[name]
+        if tag := found.tags.get(name):
+            return f"the tag {tag} points to it"
+        if found.leaf.upstream and not all(it.is_own for it in version.stored):
+            if any(is_removed(it, version.release) for it in version.stored):
+                return "upstream no longer has it"
+            if (found.project.ecosystem, found.leaf.source) not in self._upstreams:
+                return "its upstream is no longer configured"
+        files = (it for each in found.closure(name) for it in found.all[each].stored)
+        if not self._served.isdisjoint(_hints(files)):
+            return "a mirror has served it in that time"
+        return self._ask.spared.get(str(found.named(name)), "") if self._ask.spared else ""
+
+    @cached_property
+    def _upstreams(self) -> set[tuple[str, str]]:
+        nodes = (decode(it, Announcement) for it in self._view.settings(INTAKE_SETTINGS).values())
+        return {(it.ecosystem, it.source) for node in nodes for it in node.upstreams}
+
+    # What goes with them
+
+    def _take(self, found: _Project, taken: list[_Taken]) -> None:
+        if is_linked(found.project) and not self._ask.undo:
+            _add_contents(found, taken)
+        for each in taken:
+            files = found.all[found.identity(each.target.version or "")].files
+            if len(files) > MAX_DELETED and not each.target.filename:
+                self._taken += (_Taken(Target.of(it), [it]) for it in each.files)
+            else:
+                self._taken.append(each)
+
+    def _sized(self) -> Rows:
+        going = {it for each in self._taken for it in (*each.files, *each.within, *each.layers)}
+        counted = set[bytes]()
+        for each in self._taken:
+            size = 0
+            for file in (*each.files, *each.within, *each.layers):
+                if file.digest not in counted:
+                    counted.add(file.digest)
+                    names = (it for _, it in self._view.naming(file.digest))
+                    others = (it for it in names if it.digest == file.digest and it not in going)
+                    size += file.size * (not any(it.is_stored for it in others))
+            hints = _hints([*each.files, *each.within]) if self._ask.older_than else []
+            version, files = self._view.version, len(each.files)
+            yield Choice(
+                str(each.target), "taken", "", version, files, size, hints, each.tagged, each.unsure
+            )
+
+
+def _add_contents(found: _Project, taken: list[_Taken]) -> None:
+    """The manifests and layers that nothing which stays has. Indexes come first."""
+    taken.sort(key=lambda it: (it.target.version or "") in found.indexes)
+    closures = [found.closure(it.target.version or "") for it in taken]
+    named, reached = {it[0] for it in closures}, {name for it in closures for name in it}
+    roots = (name for name, it in found.all.items() if it.links.contents and it.stored)
+    stay = (it for it in roots if it not in reached or (it in found.tags and it not in named))
+    staying = {name for it in stay for name in found.closure(it)}
+    needed = {part for name in staying for part in found.all[name].links.parts}
+    for each, names in zip(taken, closures, strict=True):
+        each.tagged = tuple(filter(None, (digest_in(it) for it in names[1:] if it in found.tags)))
+        going = [found.all[it] for it in names if it not in staying]
+        each.within = [file for it in going for file in it.stored if file not in each.files]
+        parts = (version_of(part) for it in going for part in it.links.parts if part not in needed)
+        each.layers = [file for it in parts if it in found.all for file in found.all[it].stored]
+
+
+def _is_usable(version: Version) -> bool:
+    is_revoked = version.release and version.release.state is State.REVOKED
+    return not is_revoked and all(it.state is State.ALLOWED for it in version.stored)
+
+
+def _state_of(files: list[Entry]) -> str:
+    if any(it.is_stored for it in files):
+        return "it is not deleted"
+    if any(it.deletion for it in files):
+        return "it is deleted already"
+    return "it is revoked" if any(it.was_admitted for it in files) else "no copy of it is stored"
+
+
+def _hints(files: Iterable[Entry]) -> list[bytes]:
+    return [it.digest[:HINT_BYTES] for it in files]
+
+
+if __name__ == "__main__":
+    question = decode(sys.stdin.buffer.read(), Choose)
+    write_parts(Chooser(Catalog(Path(sys.argv[1])).view(), question).rows())

@@ -1,0 +1,142 @@
+"""Deleting and freeing under kills, beside publishes of the same bytes, and across restores."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from threading import Event
+
+import pytest
+
+from keelmirror.blobs.store import BlobStore
+from keelmirror.wire.writes import Delete
+from tests.deleting.commands import delete, fetch, is_deleted, keep_deleted, prune
+from tests.support.authority import blob, has_bytes, healthy, leader, publish, status, upload, write
+from tests.support.cluster import eventually
+from tests.support.origin import arrives, buckets_on, leaves, offloaded, settled, stores_file
+from tests.support.packages import wheel
+from tests.support.seaweed import seaweeds
+
+
+def is_all_freed(cluster):
+    return not cluster.keel("list", "--json").json["deleted_bytes"]
+
+
+def test_a_publish_of_bytes_that_are_being_freed_is_never_lost_while_replicas_die(make_cluster):
+    cluster, ended = make_cluster(authorities=3, mirrors=1, max_age=18), Event()
+    keep_deleted(cluster, 0)
+    rounds = [0] * 4
+
+    def churn(lane):
+        """Each file has the bytes of the one that was deleted just before."""
+        chance, kept = random.Random(lane), []
+        while not ended.is_set():
+            n = rounds[lane] = rounds[lane] + 1
+            first, second = (upload(f"{it}{lane}", str(n), seed=f"{lane} {n}") for it in "ab")
+            version = publish(cluster, [first]).version
+            write(cluster, Delete(f"pkg:pypi/a{lane}@{n}", 1, version))
+            ended.wait(chance.uniform(0, 1.3))
+            publish(cluster, [item := chance.choice([first, second])])
+            kept.append(item)
+        return kept
+
+    def some_more():
+        goal = [it + 2 for it in rounds]
+        eventually(
+            lambda: any(it.done() for it in lanes) or all(map(int.__ge__, rounds, goal)), 300
+        )
+
+    with ThreadPoolExecutor(4) as pool:
+        lanes = [pool.submit(churn, lane) for lane in range(4)]
+        try:
+            for turn in range(4):
+                some_more()
+                cluster.restart(f"authority-{turn // 2}" if turn % 2 else leader(cluster))
+            some_more()
+        finally:
+            ended.set()
+    kept = [item for it in lanes for item in it.result()]
+    eventually(lambda: is_all_freed(cluster))
+    version = publish(cluster, [upload("last")]).version
+    for name in cluster.names("authority"):
+        healthy(cluster, name, version)
+        assert all(blob(cluster, name, it) == (200, it.content) for it in kept)
+
+
+def test_a_large_deletion_ends_whole_although_its_leader_dies(make_cluster):
+    cluster = make_cluster(authorities=3, mirrors=1, max_age=18)
+    items = [upload(f"old{n % 50}", str(n), size=20) for n in range(6000)]
+    version, first = publish(cluster, items).version, leader(cluster)
+    with ThreadPoolExecutor() as pool:
+        pruning = pool.submit(prune, cluster, "pypi/old", 1, "--timeout", 120)
+        eventually(lambda: pruning.done() or status(cluster, first)["version"] > version, 120)
+        cluster.restart(first)
+    assert len(pruning.result()["deleted"]) == 5950
+    assert {it["versions"] for it in cluster.keel("list", "--json").json["projects"]} == {1}
+
+    keep_deleted(cluster, 0)
+    cluster.restart(leader(cluster))
+    eventually(lambda: is_all_freed(cluster), 120)
+    cluster.wipe("authority-1")
+    cluster.start("authority-1")
+    healthy(cluster, "authority-1", publish(cluster, [upload("last")]).version)
+    here = [has_bytes(cluster, "authority-1", it) for it in (*items[:50], *items[-50:])]
+    assert here == [False] * 50 + [True] * 50
+
+
+@pytest.mark.parametrize("witness", ["mirror", "none"])
+def test_a_restore_takes_freed_bytes_for_no_loss_and_kept_ones_along(cluster, tmp_path, witness):
+    def restore(backup):
+        cluster.wipe(*(["authority-0"] if witness == "mirror" else cluster.names()))
+        absent = [f"--without={it}" for it in cluster.names("mirror") if witness == "none"]
+        cluster.keel("restore", backup, *config, *absent)
+        cluster.up()
+        healthy(cluster, "authority-0", 1)
+
+    config = "--config", cluster.deployment.node_file("authority-0")
+    freed, kept = (upload(it, size=2 << 20) for it in ("freed", "kept"))
+    publish(cluster, [freed, kept, upload("live")])
+    cluster.keel("backup", backup := tmp_path / "backup", *config)
+    keep_deleted(cluster, 0)
+    cluster.publish(wheel(tmp_path, "brief"))  # which the first backup lacks, with its manifest
+    delete(cluster, "pkg:pypi/freed@1.0", "pkg:pypi/brief@1.0")
+    eventually(lambda: is_all_freed(cluster))
+    keep_deleted(cluster, 3600)
+    delete(cluster, "pkg:pypi/kept@1.0")
+    if witness == "none":
+        cluster.keel("backup", backup, *config)
+        with closing(BlobStore(backup / "blobs", durable=False)) as store:
+            assert store.missing([freed.entry.digest, kept.entry.digest]) == [freed.entry.digest]
+
+    restore(backup)
+    assert is_deleted(cluster, "pkg:pypi/freed@1.0") and is_deleted(cluster, "pkg:pypi/kept@1.0")
+    assert is_deleted(cluster, "pkg:pypi/brief@1.0")
+    assert not has_bytes(cluster, "authority-0", freed)
+    delete(cluster, "--undo", "pkg:pypi/kept@1.0")
+    fetch(cluster, "pkg:pypi/kept@1.0")
+    assert not cluster.status()["warnings"]
+
+
+def test_the_stores_keep_deleted_bytes_until_they_are_freed(make_cluster, tmp_path):
+    with seaweeds(tmp_path, 1) as servers:
+        buckets = buckets_on(servers * 2)
+        stores = stores_file(tmp_path, buckets, capacity=10 << 20)
+        cluster, item = (
+            make_cluster(mirrors=1, max_age=18, stores=stores),
+            upload("big", size=2 << 20),
+        )
+        settled(cluster, publish(cluster, [item]).version)
+        offloaded(cluster, [item])
+        settled(cluster, delete(cluster, "pkg:pypi/big@1.0")["version"])
+        free = f'keel_space_free_bytes{{place="store {buckets[0].table["name"]}"}} 8.388608e+06'
+        eventually(lambda: free in cluster.get("authority-0", "/metrics")[1].decode(), 120)
+        delete(cluster, "--undo", "pkg:pypi/big@1.0")
+        fetch(cluster, "pkg:pypi/big@1.0")
+
+        keep_deleted(cluster, 0)
+        delete(cluster, "pkg:pypi/big@1.0")
+        for bucket in buckets:
+            leaves(bucket, item.entry.digest)
+        settled(cluster, publish(cluster, [item]).version)
+        for bucket in buckets:
+            arrives(bucket, item)
+        assert has_bytes(cluster, "authority-0", item)  # in case a delete is still on its way

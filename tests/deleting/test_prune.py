@@ -1,0 +1,145 @@
+"""`keel prune`, on a running cluster."""
+
+import time
+
+import pytest
+
+from keelmirror.wire.writes import Publish, Tag
+from tests.deleting.commands import delete, fetch, freeing_at_once, is_deleted, prune, token
+from tests.support.agent import RunningAgent
+from tests.support.authority import publish, upload, write
+from tests.support.cluster import eventually
+from tests.support.images import Repository, docker_registry, image, index, layer
+from tests.support.packages import npm_tarball
+from tests.support.registry_gateway import issue_token
+from tests.support.terminal import answering_late
+
+
+def versions(result, field="deleted"):
+    names = (it if isinstance(it, str) else it["package"] for it in result[field])
+    return sorted(it.rpartition("@")[2] for it in names)
+
+
+def publish_long_ago(cluster, items):
+    publish(cluster, items)
+    write(cluster, *(Publish(it.entry, dated=1_600_000_000 + n) for n, it in enumerate(items)))
+
+
+@pytest.mark.option("prune --keep", "prune --yes", "prune --json", "prune --dry-run")
+def test_the_most_recently_published_stay_and_stopped_ones_do_not_count(site):
+    for version in "5", "1", "4", "2", "3":  # several in one second
+        publish(site, [upload("team-x", version), upload("teammate", version)])
+    site.keel("hold", "pkg:pypi/team-x@3", "--reason", "odd")
+    dry = prune(site, "pypi/team-", 2, "--dry-run")
+    assert versions(dry) == ["1", "5"] and dry["dry_run"]
+    fetch(site, "pkg:pypi/team-x@5")
+    assert versions(prune(site, "pypi/team-", 2)) == ["1", "5"]
+    assert is_deleted(site, "pkg:pypi/team-x@5")
+    assert prune(site, "pypi/team-", 2)["deleted"] == []
+    assert versions(prune(site, "pypi/teammate", 1)) == ["1", "2", "4", "5"]
+
+
+@pytest.mark.option("prune -y", "prune --reason")
+def test_what_a_tag_points_to_stays_even_if_it_is_tagged_while_it_asks(site, tmp_path):
+    for version in "9.0.0", "1.0.0", "2.0.0", "3.0.0", "4.0.0":
+        site.publish(npm_tarball(tmp_path, "tagged", version))
+    write(site, Tag("npm", "tagged", "lts", "1.0.0"))
+    shown = site.keel("prune", "npm/tagged", "--keep", 1, "--dry-run", "-y", "--reason", "r").stdout
+    assert "@1.0.0  the tag lts points to it" in shown and "@9.0.0  the tag latest" in shown
+    tag = Tag("npm", "tagged", "next", "2.0.0")
+    assert answering_late(site, ["prune", "npm/tagged", "--keep=1"], lambda: write(site, tag)) == 0
+    assert is_deleted(site, "pkg:npm/tagged@3.0.0")
+    for version in "9.0.0", "1.0.0", "2.0.0", "4.0.0":
+        fetch(site, f"pkg:npm/tagged@{version}")
+
+
+def test_what_upstream_no_longer_has_stays_even_if_that_is_seen_later(site, upstream):
+    def remove(version):
+        del upstream.pypi["shrinking"][f"shrinking-{version}-py3-none-any.whl"]
+
+        def is_held():
+            RunningAgent(site).request("GET", "/pypi/simple/shrinking/")
+            return "held" in site.keel("review", f"pkg:pypi/shrinking@{version}").stdout
+
+        eventually(is_held, 200)
+
+    for version in "1.0", "2.0", "3.0", "4.0":
+        upstream.add_python("shrinking", version)
+    for version in "1.0", "2.0", "3.0":
+        fetch(site, f"pkg:pypi/shrinking@{version}")
+    remove("1.0")
+    result = prune(site, "pypi/shrinking", 0)
+    assert (versions(result), versions(result, "spared")) == (["2.0", "3.0"], ["1.0"])
+    remove("2.0")
+    with freeing_at_once(site):
+        eventually(lambda: not site.keel("list", "pypi/shr", "--json").json["deleted_bytes"])
+    assert site.keel("list", "pypi/shr", "--json").json["projects"][0]["versions"] == 2
+
+
+@pytest.mark.option("prune --older-than")
+def test_what_is_young_or_was_served_stays_and_a_lacking_record_refuses(cluster):
+    publish_long_ago(cluster, [upload("aged", it) for it in "1234"])
+    publish(cluster, [upload("aged", "5")])
+    cleaner = token(cluster, "cleaner", "--scope", "delete")
+    fetch(cluster, "pkg:pypi/aged@2")
+    words = "pypi/aged", 0, "--older-than", 3600
+    result = prune(cluster, *words, "--dry-run", config=cleaner)
+    assert (versions(result), versions(result, "spared")) == (["1", "3", "4"], ["2"])
+
+    cluster.kill("mirror-1")
+    assert "mirror-1" in prune(cluster, *words, code=6)["reason"]
+    cluster.start("mirror-1")
+    assert "crashed" in prune(cluster, *words, code=6)["reason"]
+    fetch(cluster, "pkg:pypi/aged@1")
+    time.sleep(3)
+    assert versions(prune(cluster, "pypi/aged", 1, "--older-than", 1)) == [*"1234"]
+
+
+def test_an_upstreams_image_goes_only_if_upstream_has_it_and_comes_again(make_cluster, tmp_path):
+    with docker_registry(tmp_path) as registry:
+        cluster = make_cluster(mirrors=1, upstream=f"oci:hub.example={registry.url}")
+        theirs = Repository(registry, "app")
+        ours = Repository(RunningAgent(cluster), "hub.example/app")
+        still_there, removed = (theirs.push(image(layer(), layer())) for _ in range(2))
+        for it in (still_there, removed):
+            assert ours.served(it) and ours.has_whole(it)
+        assert theirs.request("DELETE", removed.path).status == 202
+        with freeing_at_once(cluster):
+            result = prune(cluster, "oci", 0)
+            eventually(lambda: not cluster.keel("list", "--json").json["deleted_bytes"])
+        assert result["deleted"] == [f"{ours}@{still_there.digest}"]
+        assert [it["reason"] for it in result["spared"]] == ["upstream no longer has it"]
+        assert ours.served(still_there) and ours.has_whole(still_there)
+    assert prune(cluster, "oci", 0)["deleted"] == []
+    assert ours.has_whole(removed)
+
+
+def test_images_go_with_what_no_kept_one_uses(site):
+    pusher = issue_token(site, "pusher", "--scope", "publish")
+    repository, base = Repository(RunningAgent(site), "acme/app", pusher), layer(5000)
+    shared, arm = image(base, layer()), image(base, layer(), architecture="arm64")
+    old, newest = index(shared, arm), image(base, layer())
+    signature = image(subject=old.descriptor)
+    repository.push(old, "latest")
+    repository.push(signature)
+    stable = repository.push(index(shared), "stable")
+    repository.push(newest, "latest")
+    assert "index" in delete(site, f"{repository}@{shared.digest}", code=1)["message"]
+    assert "layer" in delete(site, f"{repository}@{base.digest}", code=1)["message"]
+
+    gone = {*old.everything, *signature.everything} - {*stable.everything}
+    result = prune(site, "oci/acme/", 1)
+    assert result["deleted"] == [f"{repository}@{old.digest}"]
+    assert result["bytes"] == sum(len(it.data) for it in gone)
+    assert repository.served(*gone) == [] and b"deleted" in repository.get(old.path).body
+    assert repository.has_whole(stable) and repository.has_whole(newest)
+    delete(site, "--undo", f"{repository}@{old.digest}")
+    assert repository.has_whole(old) and repository.has_whole(signature)
+
+    with freeing_at_once(site):
+        delete(site, f"{repository}@{old.digest}", f"{repository}@stable")
+        eventually(lambda: not site.keel("list", "oci", "--json").json["deleted_bytes"])
+    assert repository.get("tags/list").json["tags"] == ["latest"]
+    (listed,) = site.keel("list", "oci", "--json").json["projects"]
+    assert listed["bytes"] == sum(len(it.data) for it in newest.everything)
+    assert repository.has_whole(repository.push(old, "again"))
