@@ -15,7 +15,8 @@ A topology file goes out of date whenever `keel admin` changes the cluster. Thes
 | The file only adds | Intake could not be removed, nor a feed |
 | Only what has changed in the file since it was last applied | Chosen. It needs the names that the last file had, which a folder of 0.5.0 yields from its record. What stays although the file differs is named |
 
-All members change in one write, with at most one new root. With one write for each, replacing the only mirror, or a node at the same address, has no valid order.
+All members change in one write, with at most one new root. With one write for each, an interruption would leave a cluster that neither file describes.
+Taking out every mirror at once is refused: the new ones do not run yet, so all installs would fail.
 `keel admin add-mirror` and its three siblings now use that one method.
 
 A node's role, URL and region do not change under its name. The lists in the catalog are merged by name, so a change from an older copy of the folder would be lost in silence.

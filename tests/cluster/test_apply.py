@@ -147,6 +147,7 @@ def test_what_cannot_be_done_changes_nothing(site, tmp_path):
         (site.top, "max-age", 30, "max-age cannot change"),
         (site.nodes["auth"], "name", "other", "the replicas are fixed"),
         (site.nodes["auth"], "url", "https://127.0.0.1:9", "replace-replica"),
+        (site.nodes["m1"], "name", "m9", "no mirror would be left"),
         (site.nodes["m1"], "region", "mars", "another name"),
     ):
         kept, table[key] = dict(table), value

@@ -53,6 +53,11 @@ def plan(deployment: Deployment, wanted: Topology) -> Change:
         )
     change = Change(wanted, {node.name for node in wanted.nodes})
     nodes = _nodes(deployment, wanted, change)
+    if set(old.of("mirror")) <= set(change.removed):
+        raise KeelError(
+            "no mirror would be left that the machines know\nnext: keep one until the new ones"
+            " serve and the machines have the new client.toml"
+        )
     if old.stores and not wanted.stores:
         change.notes.append("the object stores stay, although the file names none")
     stores = wanted.stores or old.stores
