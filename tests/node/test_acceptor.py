@@ -95,7 +95,7 @@ async def test_one_handshake_starts_in_a_turn_so_that_other_work_goes_on(monkeyp
         caller.close()
 
 
-async def turns_between_handshakes(monkeypatch, work_in_turn, occupied=False):
+async def turns_between_handshakes(monkeypatch, work_in_turn, occupied=False, hint=None):
     turn, turns, spent = 0, [], 0
 
     async def note(self, caller, connection):
@@ -104,7 +104,7 @@ async def turns_between_handshakes(monkeypatch, work_in_turn, occupied=False):
 
     monkeypatch.setattr(Acceptor, "_open", note)
     monkeypatch.setattr("time.thread_time", lambda: spent)
-    acceptor, port = listening(None, lambda: occupied)
+    acceptor, port = listening(hint, lambda: occupied)
     callers = [greeting(port) for _ in range(20)]
     async with asyncio.timeout(60):
         while len(turns) < len(callers):
@@ -119,6 +119,11 @@ async def turns_between_handshakes(monkeypatch, work_in_turn, occupied=False):
 async def test_work_under_way_gets_many_turns_between_a_backlogs_handshakes(monkeypatch):
     assert median(await turns_between_handshakes(monkeypatch, 0.0001)) >= 20
     assert max(await turns_between_handshakes(monkeypatch, 1)) <= 3, "endless work keeps nobody out"
+
+
+async def test_a_mirror_has_the_turns_to_fetch_an_installs_time_before_the_next(monkeypatch):
+    turns = await turns_between_handshakes(monkeypatch, 0.001, hint=lambda: None)
+    assert min(turns) >= 30 and max(turns) <= 50
 
 
 async def test_installs_that_have_begun_go_before_the_next_handshake(monkeypatch):

@@ -30,6 +30,9 @@ MAX_WAITING = 8192  # one who is turned away calls again at once, so waiting is 
 ACCEPTS_PER_TURN = 512
 PLAIN_PER_TURN = 8  # callers without TLS
 BETWEEN_SECONDS = 0.01  # of any other work between two handshakes, at most
+# On a mirror, several times what an install costs. Otherwise the loop is never idle, and the many
+# short turns that fetch an install's signed time each wait for another's handshake or files.
+MIRROR_BETWEEN_SECONDS = 0.04
 OCCUPIED_SECONDS = 0.1  # and of work for installs, so that those who are in cannot keep others out
 LISTENERS_TURN = 8  # every so many callers, while others wait too
 NO_ROOM_SECONDS = 0.05
@@ -138,7 +141,7 @@ class Acceptor:
                 self._arrived.clear()
             await asyncio.sleep(0 if room else NO_ROOM_SECONDS)
             if self._tls and self._queued():
-                await give_way(BETWEEN_SECONDS)
+                await give_way(MIRROR_BETWEEN_SECONDS if self._hint else BETWEEN_SECONDS)
 
     def _take_next(self) -> socket.socket | None:
         if next(self._turns) == 1 and (caller := self._take_listener()):
