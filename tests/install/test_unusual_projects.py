@@ -11,7 +11,7 @@ import pytest
 
 from keelmirror.install.store import Store
 from keelmirror.install.trees.pypi.wheels import Style
-from tests.support.cluster import KEEL, eventually, running_cluster
+from tests.support.cluster import KEEL, eventually, run, running_cluster
 from tests.support.folders import contents_under
 from tests.support.installing import installed, keel_install
 from tests.support.installing import lock as lock_tarballs
@@ -246,12 +246,21 @@ def test_commands_for_python_38_use_nothing_newer():
     assert b"removesuffix" not in Style("pip", "python", "", 8).launcher("tool", "main")
 
 
-def test_a_first_install_leaves_nothing_in_the_temporary_folder(it):
+PLANNING_AHEAD = """
+import os
+from keelmirror.install.planning_ahead import PlanningAhead
+assert PlanningAhead({}, os.environ).prefixes()
+os.wait()
+"""
+
+
+def test_planning_ahead_keeps_its_empty_environment_and_no_temporary_folder(it):
     it.lock("leaf")
     (scratch := it.folder / "scratch").mkdir()
-    env = {"TMPDIR": str(scratch), "KEEL_HOME": str(it.folder / "fresh")}
-    it.keel("install", "--no-agent", env=env)
-    eventually(lambda: not [*scratch.iterdir()])
+    env = it.env | {"TMPDIR": str(scratch), "KEEL_HOME": str(home := it.folder / "fresh")}
+    run([sys.executable, "-c", PLANNING_AHEAD], cwd=it.project, env=env)
+    assert any(b"pyvenv.cfg" in path.read_bytes() for path in home.glob("python/*"))
+    assert not [*scratch.iterdir()]
 
 
 def test_the_agent_does_not_install_with_its_own_variables(it):
