@@ -8,7 +8,7 @@ import ssl
 import sys
 import threading
 from collections.abc import Callable
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -102,6 +102,8 @@ async def _watch_caches(guard: CacheWatcher, services: Services) -> None:
 async def _serve_installs(folder: Folder, services: Services) -> None:
     """Where `keel install` is in use, do ahead what its next run would wait for."""
     await asyncio.sleep(0.2)  # whoever has started the agent comes first
+    with suppress(TimeoutError):  # and so do its gate's first questions
+        await asyncio.wait_for(services.current.idle.wait(), 0.5)
     while not (folder.path.parent / "store").exists():
         await asyncio.sleep(1)
     import keelmirror.agent.launch.installs  # noqa: F401
