@@ -91,11 +91,9 @@ class LaunchServer:
 
         def say(message: Message) -> None:
             writer.write(launcher.encoded(message))
-            is_installer = bool(command and command.installer)
             # `keel install` needs no HTTP server loaded, and as a rule nor do its builds.
-            is_for_install = fields.get("env", {}).get("KEEL_LAY_FIRST") == "0" and not is_installer
-            if fields.get("how") != "install" and not is_for_install:
-                pause = 0 if is_installer else _SHORT_COMMAND_SECONDS
+            if fields.get("how") != "install" and not (command and command.runs_builds):
+                pause = 0 if command and command.installer else _SHORT_COMMAND_SECONDS
                 asyncio.get_running_loop().call_later(pause, self.preparer.idle.set)
 
         installs.begin()

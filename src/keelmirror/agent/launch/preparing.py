@@ -67,6 +67,8 @@ class Preparer:
         """
         with installs.part_of(installs.NO_INSTALL):  # an installer below it asks for itself
             client, current = service.client, self._refresh(service, command)
+            if command.call and command.gated and command.runs_builds:
+                self.start(prove_surroundings(service.judge, "", command.call))
             if (
                 command.gated
                 and await self._is_offline(service, current)

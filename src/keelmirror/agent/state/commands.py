@@ -59,6 +59,11 @@ class Command:
         return bool(self.plan and installer and call and installer.resolves(call))
 
     @property
+    def runs_builds(self) -> bool:
+        """It is the program that `keel install` starts for its builds and scripts."""
+        return bool(self.call and self.call.env.get("KEEL_LAY_FIRST") == "0" and not self.installer)
+
+    @property
     def gated(self) -> bool:
         return bool(self.call and GATED in self.call.env)
 
