@@ -2,9 +2,9 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, nullcontext
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from pathlib import Path
 
 from keelmirror.client.client import Beginning, Client
@@ -32,12 +32,12 @@ class Beside:
         begun: Beginning,
         store: Store,
         gate: Relay,
-        stager: Stager,  # of the trees themselves
+        downloaded: Callable[[int, int], None],  # files and bytes
         is_alone: bool,
     ) -> None:
         self.client, self.gate, self._begun, self._store = client, gate, begun, store
         self.is_alone = is_alone
-        self._stager = stager
+        self._downloaded = downloaded
         self._coming: dict[Target, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._folders: list[str] = []
         self._removing = ThreadPoolExecutor(1)
@@ -51,20 +51,15 @@ class Beside:
                 await tree.layout.work_beside(self)
             finally:
                 self.gate.end()
-                self.has_requirements()
 
         # A build may take its version from whether git sees anything new in the project.
         Path(tree.staging.scratch, ".gitignore").write_text("*\n")
         task = asyncio.create_task(work())
         try:
-            with self._stager.holding() if tree.layout.runs_commands else nullcontext():
-                yield task
+            yield task
         finally:
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
-
-    def has_requirements(self) -> None:
-        self._stager.release()
 
     async def judge_used(self) -> None:
         """Once the builds have ended."""
@@ -95,7 +90,7 @@ class Beside:
             tree = Tree(layout, staging, [*layout.archives])
             slow.callback((stager := Stager([tree], self._store, as_dated)).close)
             await self.client.deliver(stager.targets, stager, self._begun._replace(head_start=None))
-            self._stager.progress(stager.downloaded_files, stager.downloaded_bytes)
+            self._downloaded(stager.downloaded_files, stager.downloaded_bytes)
             await in_thread(staging.commit, tree.changes)
 
     def unpacked(self, archive: Target, digest: bytes, files: ArchiveFiles) -> StoredPackage:

@@ -203,7 +203,7 @@ async def _attempt(
                 from keelmirror.install.beside import Beside
 
                 is_alone = len(trees) == 1 and not instead
-                beside = Beside(client, begun, store, request.relay, stager, is_alone)
+                beside = Beside(client, begun, store, request.relay, stager.progress, is_alone)
                 stager.last_requests.append(beside.judge_used)
                 slow.callback(beside.close)
                 slow.callback(stager.close)  # which may be linking what was built

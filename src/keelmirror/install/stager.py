@@ -6,7 +6,6 @@ import os
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -35,7 +34,6 @@ from keelmirror.verify.leaves import Entry
 AT_ONCE = 32
 REUSED_BYTES = 1 << 20
 UNPACKED_BYTES = 256 << 10
-HELD_BYTES, HELD_SECONDS = 80 << 20, 0.6  # the most, of what waits for a build's requirements
 MOST_CORES = 8  # each thread has its tarballs in memory
 
 # Gives the same files, with the dates that their upstream states.
@@ -81,26 +79,6 @@ class Stager:
         self._is_store_empty, self._backlog = store.is_empty(), Backlog(store.folder)
         self.entries: list[Entry] = []  # of all archives, once none of them is refused
         self.downloaded_files = self.downloaded_bytes = 0
-        self._held: list[Arrival] = []
-        self._held_bytes, self._is_unpacking = 0, asyncio.Event()
-        self._is_unpacking.set()
-
-    @contextmanager
-    def holding(self) -> Iterator[None]:
-        """Unpack nothing until `release`, within limits. A build's requirements come in a chain
-        of round trips, each of which takes several times as long beside busy threads.
-        """
-        self._is_unpacking.clear()
-        timer = asyncio.get_running_loop().call_later(HELD_SECONDS, self.release)
-        try:
-            yield
-        finally:
-            timer.cancel()
-
-    def release(self) -> None:
-        self._is_unpacking.set()
-        held, self._held = self._held, []
-        self.take(held)
 
     def close(self) -> None:
         """Waits for what the threads are in the middle of."""
@@ -131,12 +109,6 @@ class Stager:
         return [entry for each in await asyncio.gather(*answers) for entry in each]
 
     def take(self, arrivals: Sequence[Arrival]) -> None:
-        if not self._is_unpacking.is_set():
-            self._held += arrivals
-            self._held_bytes += sum(it.entry.size for it in arrivals)
-            if self._held_bytes > HELD_BYTES:
-                self.release()
-            return
         contents = dict(arrivals)
         for part in _parts([*contents], UNPACKED_BYTES):
             if kept := self._backlog.keep(these := {it: contents[it] for it in part}):
@@ -159,7 +131,6 @@ class Stager:
         if young := [(tree, it) for tree, it in owned if tree.layout.is_too_young(it)]:
             dated = zip(young, await self._redated([it for _, it in young]), strict=True)
             young = [(tree, it) for (tree, _), it in dated if tree.layout.is_too_young(it)]
-        await self._is_unpacking.wait()
         for job in self._jobs:  # which may add more
             if not job.done():
                 await asyncio.wrap_future(job)

@@ -282,9 +282,6 @@ class BuildTools(Protocol):
     async def lay(self, layout: "Layout") -> None:
         """Its archives, after a verdict on them. One that two layouts need is downloaded once."""
 
-    def has_requirements(self) -> None:
-        """A build is about to start. Until the first does, the tree's own archives may wait."""
-
     def unpacked(self, archive: Target, digest: bytes, files: "ArchiveFiles") -> StoredPackage:
         """What was made here, in the form of the catalog's packages. It is not kept."""
 

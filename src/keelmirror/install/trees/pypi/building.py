@@ -307,7 +307,6 @@ class _Build:
             env = _variables(await gate.variables(), environment.root)
             return await gate.run(argv, str(self._folder), env)
 
-        self._tools[-1].has_requirements()
         folders = environment.folders_of_packages if environment.is_first else []
         if (await together([build(), *map(judge, folders)]))[0]:
             raise NeedsInstaller(f"the build of {self._folder} has failed")
