@@ -103,7 +103,8 @@ async def _serve_installs(folder: Folder, services: Services) -> None:
     """Where `keel install` is in use, do ahead what its next run would wait for."""
     await asyncio.sleep(0.2)  # whoever has started the agent comes first
     with suppress(TimeoutError):  # and so do its gate's first questions
-        await asyncio.wait_for(services.current.idle.wait(), 0.5)
+        async with asyncio.timeout(0.5):
+            await services.current.idle.wait()
     while not (folder.path.parent / "store").exists():
         await asyncio.sleep(1)
     import keelmirror.agent.launch.installs  # noqa: F401
