@@ -12,7 +12,7 @@ from keelmirror.verify.leaves import Packed
 
 PROJECTS = "/v1/projects"  # Below, to a replica or a mirror; ProjectUsage
 CHOICES = "/v1/choices"  # Choose, to a replica; Choice
-SERVED = "/v1/served"  # Served, to a mirror; ServedFiles
+SERVED = "/v1/recently-served"  # Served, to a mirror; ServedFiles
 
 HINT_BYTES = 8  # of a digest, as access logs keep it
 MAX_QUESTION = 64 << 20
