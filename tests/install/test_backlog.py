@@ -68,7 +68,7 @@ def test_huge_tarballs_are_inflated_one_at_a_time():
 @pytest.mark.parametrize(("archives", "fits"), [(600, True), (4500, False)])
 def test_a_large_plan_leaves_less_room_for_inflating(archives, fits):
     inflating, entry = backlog.Inflating(archives), Entry("npm", "a", "1", "a.tgz", b"", 2 << 20)
-    stated = backlog.stated_size(gzip.compress(bytes(60 << 20), 1))
+    stated = backlog.stated_size(gzip.compress(bytes(50 << 20), 1))
 
     def inflate():
         with inflating.room_for(entry, stated):

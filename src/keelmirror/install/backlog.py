@@ -22,7 +22,7 @@ IN_MEMORY_BYTES = 20 << 20
 FILE_BYTES = 16 << 20  # of one nameless file, which goes once all in it are unpacked
 COPIED_BYTES = 128 << 10  # a smaller archive would keep all that arrived with it in memory
 # Of large tarballs at one time, unless it is only one. Each planned archive takes some of that.
-INFLATED_BYTES, LEAST_INFLATED_BYTES, PLANNED_BYTES = 144 << 20, 64 << 20, 20 << 10
+INFLATED_BYTES, LEAST_INFLATED_BYTES, PLANNED_BYTES = 144 << 20, 64 << 20, 48 << 10
 USUAL_RATIO = 4
 
 Contents = Mapping[Entry, Bytes | Path]
