@@ -128,6 +128,7 @@ class Server:
         self._grants: dict[str, Grant] = {}
         self._identities = Identities(signed_catalog)
         self._open = OpenAnswers[tuple[str, Grant]]()
+        self._routes: set[tuple[str, str]] = set()
         self.app = web.Application(client_max_size=MAX_REQUEST_BYTES)
         self.app.router.add_get("/healthz", self._health)
         self.route("GET", "/metrics", "read", self._metrics, always=True)
@@ -199,6 +200,8 @@ class Server:
             metrics.note_status(response.status)
             return response
 
+        assert (method, path) not in self._routes  # aiohttp would silently take the first
+        self._routes.add((method, path))
         self.app.router.add_route(method, path, guarded if scope == "node" else counted)
 
     def _grant(self, token: str) -> Grant | None:
