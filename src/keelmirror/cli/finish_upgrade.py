@@ -85,7 +85,7 @@ def _machine_lines(machines: OldMachines) -> list[str]:
         lines.append(f"{count(machines.total, 'machine')} used an earlier release in the last day:")
         lines += table([["MACHINE", "SOFTWARE", "LAST USED"], *rows]) if rows else []
     if (unnamed := machines.total - len(named)) > 0:
-        lines.append(f"{unnamed:,} of them are not named here.")
+        lines.append(f"The list lacks {count(unnamed, 'name')}.")
     if machines.uncounted_mirrors:
         mirrors = count(machines.uncounted_mirrors, "mirror")
         lines.append(f"The machines of {mirrors} could not be counted.")
