@@ -9,6 +9,7 @@ from keelmirror.authority.rules import deleting
 from keelmirror.authority.rules.progress import FORGOTTEN, is_forgotten
 from keelmirror.authority.rules.second_person import DeletionRule, limit_of
 from keelmirror.authority.rules.steps import DeleteStep, Objection, step_of
+from keelmirror.authority.serving.freeing import PART_SECONDS
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import FORMAT
@@ -38,6 +39,7 @@ async def save_deletions(
         problems = [OpProblem(0, "forbidden", f"the token of {grant.name} has ended")]
     saves = not (problems or write.preview)
     job = WriteJob(steps, advanced=advanced, who=grant.name, write=name, rule=rule)
+    job.part_seconds = PART_SECONDS
     job = job if saves else WriteJob()  # a deposed leader's answer would rest on an old catalog
     while not job.index or not (job.finished or job.problem):
         await sequencer.submit(job)

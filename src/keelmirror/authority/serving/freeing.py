@@ -30,6 +30,7 @@ from keelmirror.wire.writes import ENTRY_FILES
 LOOK_SECONDS = 1
 SEARCH_AGES = 40  # all projects are looked at once in this many `max-age`, for what a merge brought
 STEP = 500
+PART_SECONDS = 0.05  # of planning in one version, which an urgent revocation may wait for
 
 
 class Freer:
@@ -84,14 +85,14 @@ class Freer:
                         else:
                             steps.append(Edit(partial(self._free_file, sequencer, key, it, left)))
                 if len(steps) >= ENTRY_FILES:
-                    await sequencer.submit(WriteJob(steps))
+                    await sequencer.submit(WriteJob(steps, part_seconds=PART_SECONDS))
                     steps = []
                     while self._origin.erased_until < sequencer.freed_in:  # publishes wait for that
                         await asyncio.sleep(LOOK_SECONDS / 20)
                 if pace.due():
                     await pace.rest()
             steps.append(Edit(partial(_note_left, project, noted, left)))
-        await sequencer.submit(WriteJob(steps))
+        await sequencer.submit(WriteJob(steps, part_seconds=PART_SECONDS))
 
     def _free_file(
         self, sequencer: Sequencer, key: bytes, entry: Entry, left: list[int], plan: DeltaPlan
