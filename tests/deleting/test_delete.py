@@ -126,7 +126,7 @@ def test_a_version_that_gains_a_file_while_it_asks_is_left(site):
     late = upload("growing", filename="growing-1.0-py3-none-any.whl")
     words = "delete", "pkg:pypi/growing@1.0"
     assert answering_late(site, words, lambda: publish(site, [late])) == 1
-    assert len(fetch(site, "pkg:pypi/growing@1.0").stdout.splitlines()) > 0
+    assert len(site.keel("fetch", words[1], "--to=out", "--json").json["files"]) == 2
     assert answering_late(site, words, lambda: None) == 0
     assert is_deleted(site, "pkg:pypi/growing@1.0")
 

@@ -7,7 +7,7 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal
 from keelmirror.verify.leaves import Project
-from keelmirror.verify.verdict import allowed_files
+from keelmirror.verify.verdict import allowed_files, as_installed
 
 
 async def stopped_builds(client: Client, releases: Iterable[Target]) -> dict[Target, Refusal]:
@@ -43,6 +43,6 @@ async def own_builds(client: Client, releases: Iterable[Target]) -> set[Target]:
         name.with_digest(file.digest)
         for name, leaves in zip(series, found, strict=True)
         if any(type(it) is Project and not it.upstream for it in leaves)
-        for file in allowed_files(leaves)
+        for file in allowed_files(as_installed(leaves))
         if ecosystem(name.ecosystem).series(file.version) == name.version
     }

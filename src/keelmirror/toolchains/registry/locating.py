@@ -34,7 +34,8 @@ async def subject_of(exchange: Exchange, locate: Locate, start: str = "") -> Tar
         parts = path.split("/")
         cuts = range(len(parts))[-_MAX_DEPTH:]
         guesses = [(at, it) for at in cuts if (it := locate(parts[at:]))]
-        refusals = await exchange.verdicts([it for _, it in guesses])
+        files = [it for _, it in guesses]  # a deleted one is still known
+        refusals = await exchange.client.verdicts(files, installed=True) if files else []
         unknown = {it.position for it in refusals if it.state == "unlisted"}
         for position, (at, found) in enumerate(guesses):
             if position not in unknown:

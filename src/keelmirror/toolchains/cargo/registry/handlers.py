@@ -103,7 +103,8 @@ async def other_download(exchange: Exchange) -> web.StreamResponse:
     if exchange.sure or not exchange.request.headers.get("User-Agent", "").startswith("cargo"):
         raise NoRoute
     guesses, digest = releases_in(exchange.parts["path"])
-    refusals = await exchange.verdicts([file_of(it).with_digest(digest) for it in guesses])
+    files = [file_of(it).with_digest(digest) for it in guesses]  # a deleted one is still known
+    refusals = await exchange.client.verdicts(files, installed=True) if files else []
     unknown = {it.position for it in refusals if it.cause is Cause.UNLISTED}
     known = [it for at, it in enumerate(guesses) if at not in unknown]
     # Only a checksum makes it safe to take a guess from upstream.

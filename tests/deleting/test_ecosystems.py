@@ -1,0 +1,64 @@
+"""What the other installers are told of a deleted version."""
+
+import pytest
+
+from tests.deleting.commands import delete, prune
+from tests.support.agent import RunningAgent
+from tests.support.cargo import crate
+from tests.support.golang import module_zip
+from tests.support.maven import GROUP, Repository
+
+MAVEN = f"/maven/{GROUP.replace('.', '/')}"
+# How to build a version, and the addresses of the listing and of a file.
+KINDS = {
+    "cargo": (
+        lambda folder, version: crate(folder, "tidy", version),
+        "/cargo/ti/dy/tidy",
+        "/cargo/crates/tidy/{0}/download",
+    ),
+    "golang": (
+        lambda folder, version: module_zip(folder, "acme.example/tidy", f"v{version}"),
+        "/golang/acme.example/tidy/@v/list",
+        "/golang/acme.example/tidy/@v/v{0}.zip",
+    ),
+    "maven": (
+        lambda folder, version: Repository(folder).add("tidy", version),
+        f"{MAVEN}/tidy/maven-metadata.xml",
+        f"{MAVEN}/tidy/{{0}}/tidy-{{0}}.pom",
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_it_leaves_the_listing_and_its_address_says_why(shared_cluster, tmp_path, kind):
+    (build, listing, file), agent = KINDS[kind], RunningAgent(shared_cluster)
+    for version in "1.1.0", "1.2.0":
+        (folder := tmp_path / version).mkdir()
+        agent.publish(build(folder, version))
+    assert agent.get(file.format("1.1.0")).status == 200
+    assert len(prune(shared_cluster, kind, 1)["deleted"]) == 1
+    page, answer = agent.get(listing).body, agent.get(file.format("1.1.0"))
+    assert b"1.2.0" in page and b"1.1.0" not in page
+    assert answer.status == 404 and b"deleted" in answer.body
+
+
+def test_a_snapshot_means_its_builds_and_falls_back_to_the_last_that_stays(cluster, tmp_path):
+    agent, builds = RunningAgent(cluster), [f"1-20240102.030405-{n}" for n in (1, 2)]
+    for build in builds:
+        agent.publish(Repository(tmp_path / build).add("snap", build))
+    delete(cluster, f"pkg:maven/{GROUP}/snap@{builds[1]}")
+    page = agent.get(f"{MAVEN}/snap/1-SNAPSHOT/maven-metadata.xml").body.decode()
+    assert builds[0] in page and builds[1] not in page
+    result = delete(cluster, f"pkg:maven/{GROUP}/snap@1-SNAPSHOT")
+    assert result["deleted"] == [f"pkg:maven/{GROUP}/snap@{builds[0]}"]
+
+
+def test_it_is_still_recognised_at_another_repositorys_address(shared_cluster, tmp_path):
+    agent = RunningAgent(shared_cluster)
+    agent.publish(Repository(tmp_path / "ours").add("known", "1"))
+    delete(shared_cluster, f"pkg:maven/{GROUP}/known@1")
+    with Repository(tmp_path / "theirs").served() as theirs:
+        theirs.add("known", "1", files={"other.txt": "code"})
+        url = f"{theirs.url}{MAVEN.removeprefix('/maven')}/known/1/known-1.jar"
+        answer = agent.get(url, User_Agent="Apache-Maven/3", Keel_Installer="1")
+    assert answer.status == 404 and b"deleted" in answer.body, answer
