@@ -12,21 +12,22 @@ from dataclasses import dataclass, field
 import pytest
 from msgspec.structs import replace
 
+from keelmirror.authority.replication.sequencer import WriteJob, _take_part
 from keelmirror.authority.rules import deleting
 from keelmirror.authority.rules.plan import DeltaPlan
-from keelmirror.authority.rules.steps import Objection
+from keelmirror.authority.rules.steps import Objection, step_of
 from keelmirror.authority.serving.counting import blobs_named
 from keelmirror.ecosystems.listing import offered
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Blob, Entry, State
+from keelmirror.verify.leaves import Blob, Deletion, Entry, State
 from keelmirror.verify.records import DOUBT_BYTES
 from keelmirror.verify.verdict import as_installed
-from keelmirror.wire.writes import Delete, Publish, Stop, Take
+from keelmirror.wire.writes import Delete, Publish, Stop, Tag, Take
 from tests.authority.test_merge import History, advise
 from tests.images.test_rules import contents_for, kind_of, push
 from tests.support.authority import upload
 from tests.support.images import image, layer
-from tests.support.plans import NOW, ROOT
+from tests.support.plans import ADMIN, NOW, ROOT
 
 FREED, KEPT, STORED = range(3)
 DAY, UPSTREAMS = 86400, "c"
@@ -296,3 +297,30 @@ def test_a_layer_outlasts_every_deleted_image_that_can_still_be_restored(tmp_pat
     free_due(merged := history.joined(other, "merged"), NOW + 8 * DAY)
     merged.write(replace(undo, undo=True))
     assert check_images(merged, early.everything + late.everything) == {*late.everything}
+
+
+@pytest.mark.parametrize("op", [Publish, Take])
+def test_no_writer_can_send_a_deletion_with_a_file(tmp_path, op):
+    history = History(tmp_path / "catalog")
+    history.write(op(replace(upload("a").entry, state=State.DELETED, gone=Deletion(1, 1))))
+    (entry,) = history.leaves("pkg:pypi/a", Entry)
+    assert (entry.state, entry.gone) == (State.ALLOWED, False)
+
+
+@pytest.mark.parametrize("same_version", [False, True])
+def test_an_image_that_is_tagged_after_it_was_chosen_is_not_pruned(tmp_path, same_version):
+    history, images = History(tmp_path / "catalog"), [image(), image()]
+    for it in images:
+        push(history, "a", it)
+    first, second = (
+        Delete(f"pkg:oci/a@{it.digest}", 1, history.version, prunes=True) for it in images
+    )
+    ops = first, Tag("oci", "a", "stable", images[1].digest), second
+    if same_version:
+        plan = DeltaPlan(history.catalog.view(), ROOT, NOW)
+        for op in ops:
+            _take_part(plan, WriteJob([step_of(op, ADMIN, [op])]))
+        history.put(plan.changes)
+    else:
+        history.write(*ops)
+    assert [file_of(history, it).is_stored for it in images] == [False, True]
