@@ -29,6 +29,7 @@ Purpose = Literal["install", "inspect", "write"]
 T = TypeVar("T")
 # What follows the scheme: a login, a host with its port, and a path or a query.
 _URL = re.compile(r"([^/?#\\\[\]]*@)?([\w.-]+|\[[\w:.%]+\])(:[0-9]*)?([/?][^#]*(#[^@]*)?)?")
+_PLAIN_URL = re.compile(r"https?://[a-z0-9-]{1,63}(?:\.[a-z0-9-]{1,63})*(?::([0-9]{1,5}))?")
 
 CACHE_BYTES = 20 << 30
 SITE_PORTS = 8
@@ -421,6 +422,8 @@ def base_url(text: str, where: str) -> str:
 
 
 def _has_host(url: str) -> bool:
+    if plain := _PLAIN_URL.fullmatch(url):  # a fleet's 120 would otherwise take 1.5 ms
+        return 0 < int(plain[1] or 1) <= 65535
     try:
         parts = urlsplit(url)
         return bool(parts.hostname and parts.hostname.encode("idna") and parts.port != 0)

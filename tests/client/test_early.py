@@ -5,6 +5,8 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import pytest
@@ -13,7 +15,10 @@ from msgspec.structs import replace
 from bench.compare.link import distant
 from keelmirror.agent.launch.standby import stand_by
 from keelmirror.client.client import Client
-from keelmirror.config import Peer
+from keelmirror.client.selection.hints import HintSocket
+from keelmirror.client.selection.members import Members
+from keelmirror.client.selection.selector import Selector
+from keelmirror.config import ClientConfig, Peer
 from keelmirror.wire import early, hints
 from keelmirror.wire.mirror_pool import MirrorPool, shake_hands_early
 from keelmirror.wire.pool import IDLE_SECONDS
@@ -24,7 +29,7 @@ def _forget():
     yield
     for sock in (it for each in early.CONNECTING.values() for it in each):
         sock.close()
-    for known in (early.CONNECTING, early.WIDTHS, early.ROUND_TRIPS):
+    for known in (early.CONNECTING, early.WIDTHS, early.ROUND_TRIPS, early.STALLED):
         known.clear()
 
 
@@ -47,6 +52,29 @@ def test_only_a_far_mirror_that_is_not_busy_gets_many_connections(by, is_busy):
             datagrams.sendto(answer, sender) if by == "datagram" else asking.send(answer)
             connecting.result()
     assert len(early.CONNECTING[url]) == early.WIDTHS[url] == (1 if is_busy else 16)
+
+
+def test_a_near_mirror_that_stalls_is_not_taken_for_a_far_one():
+    def width():
+        with (
+            socket.create_server(("127.0.0.1", 0)) as listener,
+            socket.socket(type=socket.SOCK_DGRAM) as datagrams,
+            ThreadPoolExecutor() as threads,
+        ):
+            datagrams.bind(listener.getsockname())
+            datagrams.settimeout(30)
+            url = "http://{}:{}".format(*listener.getsockname())
+            connecting = threads.submit(early.connect, url, 16)
+            asked = [datagrams.recvfrom(hints.SIZE) for _ in range(2)]
+            time.sleep(0.1)
+            for question, sender in asked:
+                datagrams.sendto(hints.answer(question, hints.Hint(1, 1, True)), sender)
+            connecting.result()
+        members = Members(ClientConfig(1, "", "", (Peer(url),), learn_mirrors=False), Path(), "")
+        selector = Selector(members, Mock(distance=lambda _: 0.1), HintSocket(), id)
+        return max(early.WIDTHS[url], selector.width(selector.mirrors[0]))
+
+    assert any(width() == 1 for _ in range(50))  # this thread may itself stall between the two
 
 
 async def test_the_clients_pool_goes_on_with_the_connection_that_was_made_as_it_loaded():

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from keelmirror.client.client import Client
 from keelmirror.client.freshness.trusted import FORMAT
+from keelmirror.config import _has_host
 from keelmirror.disk import locked, seal, unseal
 from keelmirror.ecosystems.manifest import CHUNK
 from keelmirror.ecosystems.targets import parse_target
@@ -259,3 +260,9 @@ def test_what_a_fast_clock_left_in_a_home_expires_no_certificate(
     bound = replace(bound, time=bound.time + ahead, earliest=bound.earliest + ahead)
     path.write_bytes(seal(FORMAT, encode(replace(saved, head=head, bound=bound))))
     cluster.keel("fetch", *publish(cluster, tmp_path, "late"), *options, home=home)
+
+
+@pytest.mark.parametrize("host", ["m", "m-1.example", "10.0.0.1", "a" * 63, "a" * 64, "a..b", "-"])
+@pytest.mark.parametrize("port", ["", ":", ":0", ":00000", ":1", ":65535", ":65536", ":123456"])
+def test_a_plain_address_is_judged_as_any_other(host, port):
+    assert _has_host(f"https://{host}{port}") == _has_host(f"https://{host}{port}/path")

@@ -15,12 +15,23 @@ FAR_SECONDS = 0.008  # a round trip from which on a window takes longer to open 
 WIDE_SECONDS = 0.02  # and more connections pay. A busy host's stall can pass for less than this
 HANDSHAKE_SECONDS = 0.002  # about what one more connection costs each end
 PROXIED_FAR_SECONDS = 0.02  # by a coarse clock, and with the mirror's own delay in it
+STALLED_SECONDS = 10  # for which a mirror that answered two questions at once gets one connection
 _TCP_INFO = struct.Struct("44xI4xI12xI")  # ms since data was sent and received; the trip in µs
 _SO_TIMESTAMP, _TIME = 29, struct.Struct("ll")  # Linux's number, for which Python has no name
 
 CONNECTING: dict[str, list[socket.socket]] = {}  # by URL
 WIDTHS: dict[str, int] = {}  # how many have been begun
 ROUND_TRIPS: dict[str, float] = {}
+STALLED: dict[str, float] = {}  # until when (monotonic)
+_AGAIN = hints.question(b"\1" * hints.NONCE_BYTES)
+
+
+class _Stalled(Exception):
+    """Answers to questions that were sent apart came together, so their delay was no distance."""
+
+
+def has_stalled(url: str) -> bool:
+    return time.monotonic() < STALLED.get(url, 0)
 
 
 def width(round_trip: float) -> int:
@@ -56,7 +67,11 @@ def connect(url: str, most: int) -> None:
         unused.callback(_close_all, more)
         CONNECTING.setdefault(url, []).append(first)
         WIDTHS[url] = 1
-        if most > 1 and (seconds := _distance_if_idle(family, address, first, begin_more)):
+        try:
+            seconds = _distance_if_idle(family, address, first, begin_more) if most > 1 else 0
+        except _Stalled:
+            STALLED[url], seconds = time.monotonic() + STALLED_SECONDS, 0
+        if seconds:
             count = min(most, width(seconds))
             others = [more.pop() if more else begin() for _ in range(count - 1)]
             CONNECTING.setdefault(url, []).extend(others)
@@ -76,7 +91,7 @@ def _close_all(sockets: list[socket.socket]) -> None:
 
 def is_far_and_idle(url: str) -> bool:
     """It blocks."""
-    with suppress(OSError, ValueError):
+    with suppress(OSError, ValueError, _Stalled):
         if seconds := _distance_if_idle(*_address(url)):
             ROUND_TRIPS[url] = seconds
             return True
@@ -99,6 +114,13 @@ def _round_trip_unless_taken(sock: socket.socket | None) -> float:
         return HANDSHAKE_SECONDS
 
 
+def _receive(datagrams: socket.socket) -> tuple[bytes, float]:
+    """And when the kernel got it."""
+    said, notes, *_ = datagrams.recvmsg(hints.SIZE, socket.CMSG_SPACE(_TIME.size))
+    seconds, microseconds = _TIME.unpack(notes[0][2]) if notes else (0, 0)
+    return said, seconds + microseconds / 1e6
+
+
 def _distance_if_idle(
     family: int,
     address: Any,
@@ -107,7 +129,8 @@ def _distance_if_idle(
 ) -> float:
     """A proxy nearby may accept for a mirror that is far, so the mirror's own hint counts.
 
-    Datagrams may be blocked, so after a short silence it asks over a connection too.
+    Datagrams may be blocked, so after a short silence it asks over a connection too. With a
+    `first` connection it also asks by datagram again, and may raise _Stalled.
     """
     question, poll = hints.question(bytes(hints.NONCE_BYTES)), select.poll()
     with (
@@ -121,6 +144,8 @@ def _distance_if_idle(
             poll.register(datagrams, select.POLLIN)
             if poll.poll(1000 * FAR_SECONDS):
                 return 0
+            if first:
+                datagrams.sendto(_AGAIN, address)
         sock.connect_ex(address)
         if_silent()
         poll.register(sock, select.POLLOUT)
@@ -128,9 +153,13 @@ def _distance_if_idle(
             sock.sendall(question)
             poll.register(sock, select.POLLIN)
         if datagrams.fileno() in ready:
-            said, notes, *_ = datagrams.recvmsg(hints.SIZE, socket.CMSG_SPACE(_TIME.size))
-            seconds, microseconds = _TIME.unpack(notes[0][2]) if notes else (asked, 0)
-            through = min(seconds + microseconds / 1e6 - asked, 1)  # the clock may have been set
+            said, arrived = _receive(datagrams)
+            poll.unregister(sock)
+            if first and poll.poll(1):
+                other, then = _receive(datagrams)
+                if other != said and then - arrived < FAR_SECONDS / 2:
+                    raise _Stalled
+            through = min(arrived - asked, 1)  # the clock may have been set
             least = PROXIED_FAR_SECONDS
         else:
             said, (sent, received, _) = sock.recv(hints.SIZE), _tcp_info(sock)

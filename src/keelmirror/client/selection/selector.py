@@ -91,7 +91,7 @@ class Selector:
 
     def width(self, place: Endpoint) -> int:
         """Over how many connections to spread a download."""
-        if place.ecosystem or place.is_busy(time.monotonic()):
+        if place.ecosystem or place.is_busy(time.monotonic()) or early.has_stalled(place.url):
             return 1
         width = early.width(self._round_trip(place))
         return min(width, GUEST_CONNECTIONS) if place.is_far or self._is_guest else width
