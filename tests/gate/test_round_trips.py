@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from keelmirror.agent.check.judging import Judge
-from keelmirror.agent.gate.ahead import prove_surroundings
+from keelmirror.agent.gate.ahead import packages_around
 from keelmirror.client.client import Client
 from keelmirror.client.freshness.link import Link
 from keelmirror.client.transfer.fetcher import Fetcher
@@ -63,7 +63,7 @@ async def test_what_surrounds_an_installer_is_proved_once_and_until_a_write(
     call = Invocation("uv", tmp_path / "tool/bin/uv", [], tmp_path, {"PATH": ""})
     async with Client(shared_cluster.client_config, tmp_path / "home") as client:
         await client.refresh(current=True)
-        await prove_surroundings(judge := Judge(client), "pypi", call)
+        await (judge := Judge(client)).stopped_in_use([*packages_around("pypi", call)])
         with monkeypatch.context() as patch:
             patch.setattr(Fetcher, "prove", None)
             assert not await judge.stopped_in_use(holdings)

@@ -1,15 +1,13 @@
-"""Proving what the gate will ask about as an installer starts, in one batch.
+"""What the gate will ask about as an installer starts, so that it can be proved in one batch.
 
 It would ask about the installer's own package, the project and the interpreter one after another,
 while the installer waits for each. This decides nothing: the judge only remembers the proofs.
 """
 
-import asyncio
 import os
 from collections.abc import Iterator
 from contextlib import suppress
 
-from keelmirror.agent.check.judging import Judge
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.gate import marks
 from keelmirror.roots import real_path
@@ -18,11 +16,7 @@ from keelmirror.toolchains.installers.installer import Invocation
 from keelmirror.toolchains.scan.unpacked import Unpacked, unpacked_in
 
 
-async def prove_surroundings(judge: Judge, ecosystem: str, call: Invocation) -> None:
-    await judge.stopped_in_use(await asyncio.to_thread(list, _packages_around(ecosystem, call)))
-
-
-def _packages_around(ecosystem: str, call: Invocation) -> Iterator[Holding]:
+def packages_around(ecosystem: str, call: Invocation) -> Iterator[Holding]:
     programs = [call.program]
     if ecosystem == "pypi":
         python = call.env.get("UV_PYTHON", "")

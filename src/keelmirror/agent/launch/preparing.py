@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 
 from keelmirror.agent.base.callers import ProxyCaller
 from keelmirror.agent.caches import restores
-from keelmirror.agent.gate.ahead import prove_surroundings
+from keelmirror.agent.gate.ahead import packages_around
 from keelmirror.agent.indexes.moves import move_locked_names
 from keelmirror.agent.indexes.proved_ahead import CATCHING_UP
 from keelmirror.agent.indexes.work_ahead import limit_admissions
@@ -43,6 +43,7 @@ FIRST_WAIT, LATER_WAIT = 2.5, 0.3
 FIRST_ANSWER, LATER_ANSWER = 5.0, 1.0  # the same, for an answer while its beat seems fresh
 FIRST_LOOK = 10.0  # the same, on a machine that has never had any
 SENDING = 0.01  # seconds, by when a prefetch's first requests are on their way
+_WAITING = 0.04  # by when a command has started, unless it waits for a mirror
 _REMEMBERED = 1000
 LEAST_ROOM = 4 << 20  # bytes
 
@@ -68,7 +69,7 @@ class Preparer:
         with installs.part_of(installs.NO_INSTALL):  # an installer below it asks for itself
             client, current = service.client, self._refresh(service, command)
             if command.call and command.gated and command.runs_builds:
-                self.start(prove_surroundings(service.judge, "", command.call))
+                self.start(self._prove_surroundings(service, "", command.call))
             if (
                 command.gated
                 and await self._is_offline(service, current)
@@ -77,6 +78,12 @@ class Preparer:
                 return
             await current
             await self._check_caches(service, command)
+
+    async def _prove_surroundings(self, service: Service, ecosystem: str, call: Invocation) -> None:
+        """Returns once they are read, which beside other threads would take ten times as long."""
+        with suppress(*READ_ERRORS):
+            around = await asyncio.to_thread(list, packages_around(ecosystem, call))
+            self.start(service.judge.stopped_in_use(around))
 
     def _refresh(self, service: Service, command: Command) -> asyncio.Task[object]:
         return self.start(service.client.refresh(current=command.catching_up or True))
@@ -101,7 +108,7 @@ class Preparer:
         command.offline = not installer.installs(call) and await self._is_offline(service, current)
         if command.gated and not command.offline and call.program not in self._surrounded:
             self._surrounded.append(call.program)
-            self.start(prove_surroundings(service.judge, installer.ecosystem, call))
+            await self._prove_surroundings(service, installer.ecosystem, call)
         cache, usual = service.caches[installer.ecosystem], caches.folder_for(command.gated)
         root = caches.empty if command.offline else _with_room(usual, installer, call, command)
         if installer.may_start_itself(call) and not command.offline:
@@ -180,7 +187,7 @@ class Preparer:
             await move_locked_names(service.client, plan.locked, call)
         if plan.fetches_ahead:
             self.start(_prefetch(service, installer.ecosystem, call, plan, command.catching_up))
-            asyncio.get_running_loop().call_later(SENDING, self.idle.set)
+            asyncio.get_running_loop().call_later(_WAITING, self.idle.set)
         # It shares the prefetch's proofs, and as a rule leaves the gate nothing to ask for.
         self.start(_prove_locked(service, plan))
 
