@@ -11,6 +11,7 @@ MODULES = {
     "large": "large",
     "install": "installing",
     "writes": "writes",
+    "imports": "importing",
     "bursts": "bursts",
     "cpu": "serving",
     "load": "loading",

@@ -10,6 +10,7 @@ import pytest
 from keelmirror.mirror.fill.repair import repair
 from keelmirror.mirror.serve.answering import _Interjection
 from keelmirror.node.body_writer import corked
+from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.verify import beats
 
 
@@ -42,3 +43,14 @@ def test_a_connection_is_uncorked_also_after_an_error():
             assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CORK)
             raise LookupError
         assert not connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CORK)
+
+
+@pytest.mark.parametrize(("is_busy", "seconds"), [(False, 3), (True, 30)])
+async def test_a_busy_node_still_scrubs_but_slowly(monkeypatch, is_busy, seconds):
+    catalog, store = Mock(config=Mock(max_age=1)), Mock()
+    store.scrub.side_effect = [([], b"a"), ([], b"b"), LookupError]
+    store.digests.return_value = []
+    monkeypatch.setattr(asyncio, "sleep", sleep := AsyncMock())
+    with pytest.raises(LookupError):
+        await GuardedBlobStore(catalog, store).scrub(Mock(), lambda: is_busy)
+    assert sum(it.args[0] for it in sleep.call_args_list) == seconds

@@ -178,7 +178,7 @@ class Mirror:
                     self._checkpoints,
                     self._front.installs.tend,
                     self._prefetch,
-                    partial(self._guarded.scrub, self._refetch),
+                    partial(self._guarded.scrub, self._refetch, self._hints.is_busy),
                     partial(repair, self._guarded, self._caller, self._ranks, self._hints.is_busy),
                 ):
                     group.create_task(outlast_exhaustion(later))

@@ -29,7 +29,7 @@ T = TypeVar("T")
 ERASE_BATCH = 5000
 FLOOD = 1000  # tombstones in one step
 RECHECK_SECONDS = 10  # a blob is hashed on request at most this often
-SCRUB_STEP_SECONDS = 1
+SCRUB_STEP_SECONDS, BUSY_SCRUB_SECONDS = 1, 9  # and so much later while the node is busy
 CACHED_SIZES = 100_000
 CACHED_DOUBTS = 64  # versions
 _UNCACHED = State.REVOKED, State.DELETED
@@ -278,13 +278,16 @@ class GuardedBlobStore:
             self._hashing[name] = asyncio.create_task(work(os.dup(fd)))
         return self._hashing[name]
 
-    async def scrub(self, on_damage: Callable[[list[bytes]], object]) -> None:
+    async def scrub(
+        self, on_damage: Callable[[list[bytes]], object], is_busy: Callable[[], bool] = bool
+    ) -> None:
         """Hash everything again and again, slowly, and say what was dropped as damaged."""
         resume = b""
         while True:
             await asyncio.sleep(
                 SCRUB_STEP_SECONDS if resume else self.signed_catalog.config.max_age
             )
+            await asyncio.sleep(BUSY_SCRUB_SECONDS if is_busy() else 0)
             with suppress(DiskTrouble):
                 after = resume
                 damaged, resume = await asyncio.to_thread(self.store.scrub, after)
