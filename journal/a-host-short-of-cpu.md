@@ -37,6 +37,8 @@ Slots do not reach an agent, or another container's commands, and the first chan
 
 My first attempt to reproduce it showed no collapse, since the process that forks the installs was on the same core, and so let them in slowly. That was the hint that a limit would do.
 
+At first only the search left out the waits for a core, and not the call that waited for it. On a loaded machine a test of outages then failed: the call gave up while its search went on. Both now count alike.
+
 ## What it does not cover
 
 - An agent that is late by its own work, and not for want of a core, still runs into its timeout. That is what takes work off it.

@@ -12,6 +12,7 @@ import pytest
 from bench.simulator import clock
 from keelmirror.cli import connecting
 from keelmirror.client import host_slots
+from keelmirror.client.freshness import link
 from keelmirror.client.host_slots import Slot
 from keelmirror.client.selection.jobs import Job
 from keelmirror.client.selection.members import Members
@@ -67,6 +68,18 @@ def test_it_still_finds_the_one_mirror_that_answers():
 def test_it_still_ends_when_none_does_and_has_then_tried_all():
     assert not run(job := Download(1 / 3, lambda _: False))
     assert len({*job.asked}) == len(MIRRORS)
+
+
+@pytest.mark.parametrize(("seconds", "ends"), [(1.9 * TIMEOUT, True), (2.1 * TIMEOUT, False)])
+def test_a_call_waits_for_a_shared_search_by_the_same_count(monkeypatch, seconds, ends):
+    monkeypatch.setattr(link, "core_wait", lambda: round(time.monotonic() / 2, 2))
+
+    async def work():
+        search = asyncio.create_task(asyncio.sleep(seconds))
+        assert await link.ends_by(search, time.monotonic() + TIMEOUT) == ends
+        await search
+
+    clock.run(work(), 0)
 
 
 def test_the_kernel_counts_the_turns_of_this_thread():

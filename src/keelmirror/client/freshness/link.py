@@ -526,8 +526,14 @@ def stale(reason: str) -> Refused:
 
 
 async def ends_by(task: asyncio.Task[object], deadline: float) -> bool:
-    """Wait for a task that other calls share, and so leave it running. Raises what it raised."""
-    await asyncio.wait([task], timeout=deadline - time.monotonic())
+    """Wait for a task that other calls share, and so leave it running. Raises what it raised.
+
+    Waits for a core put the deadline off, as they do a search's, which must not be cut short.
+    """
+    left, deadline = deadline - time.monotonic(), deadline - core_wait()
+    while not (await asyncio.wait([task], timeout=left))[0]:
+        if (left := deadline + core_wait() - time.monotonic()) <= 0:
+            break
     if task.done():
         task.result()
     return task.done()
