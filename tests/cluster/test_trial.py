@@ -27,7 +27,7 @@ def test_a_trial_has_the_files_and_stops_and_disturbs_no_machine(make_cluster, t
     assert "of its own" in on_replica(cluster, "restore", backup, "--trial", code=1).stderr
     trial.wipe(*trial.names())
     assert "not a backup" in on_replica(trial, "restore", backup, code=1).stderr
-    on_replica(trial, "restore", backup, "--trial", "--without=mirror-0")
+    on_replica(trial, "restore", backup, "--trial")
     trial.up()
     fetch(trial, "lib"), fetch(trial, "bad", code=3)
     assert {it["url"] for it in trial.status()["nodes"]} == set(map(trial.url, trial.names()))

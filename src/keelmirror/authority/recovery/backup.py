@@ -236,6 +236,9 @@ async def restore(
         await _require_own_stores(config, caller, folder, take_over_stores)
         own = await _catalog_of(folder, starting_copy(config), trial)
         origin = None if trial else _origin_if_sound(folder)
+        if trial:  # whose other nodes have never run, and know nothing of the backup's cluster
+            others = *config.authorities, *config.mirrors, *config.intakes
+            without = {*without, *(it.name for it in others if it.name != config.name)}
 
         def check(copies: list[CatalogWriter]) -> None:
             if own is None:
