@@ -19,7 +19,7 @@ __all__ = ["first"]
 
 PROJECT, VERSION, FILE = map(target_of, ("project", "version", "file"))
 SCOPES = PROJECT, VERSION, FILE, "pkg:pypi/a@2"
-ACTIVE, ENDED, EXEMPT = HoldStatus
+ACTIVE, ENDED, EXEMPT = HoldStatus.ACTIVE, HoldStatus.ENDED, HoldStatus.EXEMPT
 
 
 class Change(NamedTuple):

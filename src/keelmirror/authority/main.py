@@ -35,6 +35,7 @@ from keelmirror.authority.serving import receipts
 from keelmirror.authority.serving.freeing import Eraser, Freer
 from keelmirror.authority.serving.handover import Handover
 from keelmirror.authority.serving.inventory import BlobInventory, GarbageCollector
+from keelmirror.authority.serving.policy.keeper import PolicyKeeper
 from keelmirror.authority.serving.receipts import Copier
 from keelmirror.authority.serving.stores.main import Stores
 from keelmirror.authority.serving.writing import serve_write
@@ -80,6 +81,7 @@ from keelmirror.wire.joining import JOIN
 from keelmirror.wire.members import OPEN_ROSTER, ROSTER
 from keelmirror.wire.messages import Pull, Status, Time, TimeAsk
 from keelmirror.wire.offers import OFFER
+from keelmirror.wire.policy import POLICY, PREVIEW
 from keelmirror.wire.replicas import REPLICAS
 from keelmirror.wire.routes import ROUTES, TUNNEL
 from keelmirror.wire.wants import PERMIT
@@ -128,6 +130,7 @@ class Authority:
             self.origin, caller, peers, lambda: [it.url for it in mirrors_of(catalog_writer)]
         )
         self.stores = Stores(self.origin, self.inventory, self._leads)
+        self.keeper = PolicyKeeper(self.origin, lambda: member.sequencer)
         self.merger = Merger(member, caller, self.origin, self.inventory)
         self.origin.on_trouble = member.give_way
         self.origin.guarded.on_damage = self.inventory.lost
@@ -180,6 +183,8 @@ class Authority:
         route("POST", incidents.BUNDLERS, None, partial(serve_bundlers, self.origin.guarded))
         route("POST", incidents.STOPS, None, partial(serve_stops, self.origin.guarded))
         route("POST", CHOICES, None, self._choices)
+        route("GET", POLICY, None, self.keeper.serve_state)
+        route("POST", PREVIEW, "admin", self.keeper.serve_preview)
         route("POST", writes.VOUCH, "admin", self._vouch, always=True)
         replicas = partial(serve_replicas, catalog_writer, self._key)
         route("GET", REPLICAS, "read", replicas, always=True)
@@ -229,6 +234,8 @@ class Authority:
             *self.stores.chores(),
             self._keep_auditing,
             self.notifier.run,
+            self.keeper.keep_passing,
+            self.keeper.keep_time,
             self.registrar.run,
             self.provider_keys.run,
             collect_by_the_clock,
@@ -398,7 +405,7 @@ class Authority:
         return web.Response(body=messages.encode(settings))
 
     async def _write(self, request: web.Request) -> web.StreamResponse:
-        return await serve_write(self._sequencer(), self.copier, request)
+        return await serve_write(self._sequencer(), self.copier, self.keeper, request)
 
     async def _upload(self, request: web.Request) -> web.Response:
         if not self.member.serving():  # it may not know all the tombstones yet

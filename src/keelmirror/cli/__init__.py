@@ -39,6 +39,8 @@ COMMANDS = {
         "log": ("log:log", "Show who changed what, when and why"),
         "review": ("review:review", "Show why things are stopped, and decide on intake's holds"),
         "give-back": ("publish:give_back", "Let upstream supply a name that was published here"),
+        "policy": ("policy:policy", "Refuse packages by their age, severity or licence"),
+        "waive": ("policy:waive", "Exempt a package from the policy for a while"),
         "import": ("importing:import_", "Move another registry, or a folder, in"),
     },
     "Running a cluster": {

@@ -93,7 +93,9 @@ def check(
                 survey.holdings, from_upstream=False
             )
             oldest = await client.refresh()  # a later beat may stop what is judged before it
-            found = await Judge(client).stopped([*holdings, *survey.files], every_digest=True)
+            found = await Judge(client).stopped(
+                [*holdings, *survey.files], every_digest=True, with_policy=True
+            )
             if outage and not found:  # a finding needs no upstream, but an all-clear does
                 raise outage
             stopped = {it.pin.release for it in found}

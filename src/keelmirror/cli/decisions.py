@@ -11,6 +11,7 @@ from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import UsageError
 from keelmirror.incident.review import Stops
 from keelmirror.verify.leaves import HoldSource
+from keelmirror.verify.verdict import ABOUT_PUBLIC
 from keelmirror.wire.incidents import Finding
 from keelmirror.wire.writes import Stop
 
@@ -139,7 +140,7 @@ def unseen(decision: ReviewDecision, shown: Stops, now: Stops) -> str:
 
 
 def _is_intakes(finding: Finding) -> bool:
-    return finding.standing == "held" and finding.hold.source is not HoldSource.PERSON
+    return finding.standing == "held" and finding.hold.source in ABOUT_PUBLIC
 
 
 def _is_advisory(finding: Finding) -> bool:

@@ -11,10 +11,11 @@ import click
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.cli.options import FOLDER, json_option, timeout_option
 from keelmirror.cli.progress import progress
-from keelmirror.cli.report import count, finish
+from keelmirror.cli.report import count, finish, note
 from keelmirror.cli.targets import file_fields, from_option, gather, targets_argument
 from keelmirror.client.client import Client
 from keelmirror.client.delivery import Delivery
+from keelmirror.client.freshness.refusals import warning_lines
 from keelmirror.client.writer.series import stopped_builds
 from keelmirror.config import load_client_config
 from keelmirror.errors import Refused, UsageError
@@ -54,6 +55,7 @@ def fetch(
 
     delivery = run_with_client(download, timeout)
     head, entries = delivery.head, dict.fromkeys(it for files in delivery.files for it in files)
+    note(*warning_lines(entries))
     files = [file_fields(entry) for entry in entries] if as_json else []
     finish(
         as_json,

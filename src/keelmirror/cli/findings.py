@@ -9,14 +9,16 @@ from keelmirror.cli.report import count
 from keelmirror.cli.targets import SHOWN
 from keelmirror.incident.review import Stops
 from keelmirror.verify.leaves import HoldSource
-from keelmirror.wire.incidents import Finding, merged
+from keelmirror.verify.verdict import ABOUT_PUBLIC
+from keelmirror.wire.incidents import Finding, counts_by_source, merged
 
 _HOLDERS = {
     HoldSource.PERSON: "people",
     HoldSource.ADVISORY: "advisories",
     HoldSource.REMOVAL: "removals",
+    HoldSource.POLICY: "the policy",
 }
-_STANDINGS = "revoked", "held", "settled", "overruled"
+_STANDINGS = "revoked", "held", "warning", "settled", "overruled"
 
 
 def overview(findings: Sequence[Finding]) -> list[str]:
@@ -32,6 +34,8 @@ def overview(findings: Sequence[Finding]) -> list[str]:
                 f"By {name}: {len(theirs):,}, {admitted:,} with admitted files",
                 *brief(theirs),
             ]
+    if warnings := [it for it in findings if it.standing == "warning"]:
+        lines += [f"To be refused once their grace ends: {len(warnings):,}", *brief(warnings)]
     if overruled := [it for it in findings if it.standing == "overruled"]:
         lines += [f"Overruled by a person: {len(overruled):,}", *brief(overruled)]
     if settled := sum(it.standing == "settled" for it in findings):
@@ -77,13 +81,11 @@ def fields(stops: Stops) -> dict[str, object]:
     findings = sorted(distinct(stops), key=_order)
     held = [it for it in findings if it.standing == "held"]
     by_source = Counter(it.hold.source for it in held)
-    doubts = [
-        each for it in held if it.hold.source is not HoldSource.PERSON for each in _doubts(it)
-    ]
+    doubts = [each for it in held if it.hold.source in ABOUT_PUBLIC for each in _doubts(it)]
     result: dict[str, object] = {
         "version": stops.version,
         "doubt": stops.doubt or None,
-        "counts": {source.name.lower(): by_source[source] for source in HoldSource},
+        "counts": counts_by_source(by_source),
         "holds": [_hold_fields(it) for it in findings if it.standing != "revoked"],
         "doubts": sorted(doubts, key=lambda doubt: not doubt["admitted"]),
     }

@@ -8,6 +8,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from keelmirror.client.freshness.refusals import is_policys
 from keelmirror.ecosystems import ecosystem, may_bundle
 from keelmirror.ecosystems.manifest import Manifest, decode_manifest
 from keelmirror.ecosystems.targets import Target, packages_inside
@@ -80,7 +81,7 @@ def refuse_carriers(carriers: dict[Target, Entry], found: Iterable[Refusal]) -> 
     """Raises Refused if the verdicts on the bundled packages have a stop among them."""
     bundled, refusals = list(carriers), []
     for refusal in found:
-        if refusal.cause is Cause.REVOKED:
+        if refusal.cause is Cause.REVOKED and not is_policys(refusal):
             carrier = carriers[bundled[refusal.position]]
             reason = f"{refusal.reason}; it is bundled in {Target.of(carrier).release}"
             step = f"use a version of {carrier.project} that does not bundle it"

@@ -14,11 +14,11 @@ from keelmirror.node.series import and_builds
 from keelmirror.node.stops import is_published_here, read_stops, states_of_spellings
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry, HoldSource, Release, State
-from keelmirror.wire.incidents import Finding, merged
+from keelmirror.wire.incidents import Finding, counts_by_source, merged
 
 MAX_IN_REVIEW = 1000
 PAGE_ITEMS = 5000
-_STANDINGS = "revoked", "held", "settled", "overruled"
+_STANDINGS = "revoked", "held", "warning", "settled", "overruled"
 
 Fields = dict[str, object]
 
@@ -78,7 +78,7 @@ async def awaiting_review(view: View) -> Fields:
         first = sorted(first + held, key=lambda it: (not it.admitted, it.hold.source, it.target))
         del first[MAX_IN_REVIEW:]
     return {
-        "counts": {source.name.lower(): sources[source] for source in HoldSource},
+        "counts": counts_by_source(sources),
         "admitted": admitted,
         "holds": [stop_fields(it) | {"admitted": it.admitted} for it in first],
     }

@@ -16,7 +16,7 @@ from keelmirror.wire.incidents import Event, LogAsk
 EVENTS = 12
 SUBJECTS = 5
 FINDINGS = 1000
-_AFTER = {"revoke": "revoked", "hold": "held", "release": "allowed"}
+_AFTER = {"revoke": "revoked", "hold": "held", "release": "allowed", "warn": "allowed"}
 
 
 async def recent_stops(view: View, before: bytes) -> Fields:

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from keelmirror.client.freshness.refusals import is_policys
 from keelmirror.disk import make_folders, replace_file, sync_folder
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.pins import Holding, Pin
@@ -97,6 +98,8 @@ class KnownStops:
         """Returns whether all is on disk. A full disk must not hide a refusal, so what is not stays
         in memory, and each later call tries again. The revocation of a digest is never cleared.
         """
+        # Without a mirror, these deny what is installed, which the policy never does.
+        stopped = {each: it for each, it in stopped.items() if not is_policys(it)}
         new = {key: it._replace(position=-1) for each, it in stopped.items() for key in _keys(each)}
         ended = (key for it in cleared for key in _keys(it)) if self._has_any() else ()
         for key, refusal in (dict.fromkeys(ended) | new).items():

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
+from keelmirror.client.freshness.refusals import warning_lines
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import inert
@@ -45,7 +46,7 @@ def report_of(
     own = {*installed.postponed, *(tree.layout.ecosystem for tree in trees)}
     completed = [tree.layout.ecosystem for tree in trees if tree.changes.commands]
     report: dict[str, Any] = {
-        "notes": [inert(f"keel: {line}") for line in notes],
+        "notes": [inert(f"keel: {line}") for line in notes] + warning_lines(installed.files),
         "warnings": [inert(f"keel: {line}") for line in installed.warnings],
         "commands": [
             (list(it.argv), it.reason, dict(it.env), str(it.folder or request.folder))

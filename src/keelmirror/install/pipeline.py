@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Beginning, Client
+from keelmirror.client.freshness.refusals import way_out
 from keelmirror.client.upstream import REVALIDATED_AT_ONCE
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target, parse_target
@@ -284,7 +285,7 @@ def _with_ways_out(refused: Refused, layouts: Sequence[Layout]) -> Refused:
         for it in layout.archives
     }
     refusals = (
-        no._replace(next_step=steps.get(no.package) or no.next_step)
+        no._replace(next_step=way_out(no, steps.get(no.package, "")))
         if no.cause is Cause.REVOKED and no.state != "unsafe"
         else no
         for no in refused.refusals

@@ -29,6 +29,7 @@ from keelmirror.intake.web import (
 from keelmirror.intake.work import ProcessPool
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Entry
+from keelmirror.wire.policy import AGE
 
 RECHECKED = 4  # at each look, of the files that were there before
 FILE_WITNESSES = 3
@@ -89,7 +90,9 @@ class AddressedRegistry(Registry):
         if not page.files:
             return page
         entries = self._known(Target(self.ecosystem, page.files[0].project))
-        times = {it.filename: it.published for it in entries if it.published}
+        # One that was listed without a date has that of its listing, which may be why it is held.
+        sure = (it for it in entries if not any(hold.id == AGE for hold in it.holds))
+        times = {it.filename: it.published for it in sure if it.published}
 
         failed: dict[str, Trouble] = {}
 

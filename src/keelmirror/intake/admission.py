@@ -12,6 +12,8 @@ from prometheus_client import Counter
 
 from keelmirror.client.writer import Source
 from keelmirror.ecosystems import ecosystem
+from keelmirror.ecosystems.licenses import in_pom, stating_file
+from keelmirror.ecosystems.maven.pom import MAX_PARENTS
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.intake.addressed import AddressedRegistry
@@ -263,7 +265,7 @@ class Admitter:
         return max(index, await self._adviser.spare(project))
 
     async def _dated(self, found: _Found) -> _Found:
-        if not self._reconciler.config.min_age:
+        if not self._reconciler.needs_dates:
             return found
         if (page := await found.registry.dated(found.page)).unsure:
             raise Trouble(page.unsure[0][1])
@@ -276,7 +278,7 @@ class Admitter:
             upstream.schedule.add(project, Tier.ADMITTED, now := time.monotonic())
             upstream.schedule.use(project, now)
 
-    async def _admit(self, target: Target, only_if: bytes) -> int:
+    async def _admit(self, target: Target, only_if: bytes, heirs: tuple[Target, ...] = ()) -> int:
         reconciler, project = self._reconciler, target.whole
         if not _has_work(target, reconciler.known(target)):
             return 0
@@ -303,6 +305,8 @@ class Admitter:
         if len(files) > 1 or not wanted:
             # The release is listed first, so that it never looks whole while a file is missing.
             index, ops = await self._saver.save(ops, contents), []
+        if wanted and isinstance(registry, AddressedRegistry) and reconciler.policy.deny_licenses:
+            await self._admit_license(registry, target.release, files, wanted, heirs)
         notices = [op for op in ops if type(op) is Describe]
         try:
             indexes = await asyncio.gather(
@@ -312,6 +316,29 @@ class Admitter:
             self._forget(project)  # the page may be out of date
             raise
         return max([index, *indexes])
+
+    async def _admit_license(
+        self,
+        registry: AddressedRegistry,
+        release: Target,
+        files: list[Remote],
+        wanted: list[Remote],
+        heirs: tuple[Target, ...],
+    ) -> None:
+        """The leader judges a file by its POM, or by that one's parents, so those go first."""
+        stating = stating_file(Target.of(wanted[0].seen))
+        pom = next((it for it in files if Target.of(it.seen) == stating), None)
+        if not (stating and pom and _has_work(stating, self._reconciler.known(release))):
+            return
+        heirs = *heirs, stating
+        with suppress(ValueError, Absent):
+            parent = (await asyncio.to_thread(in_pom, await registry.read(pom.url) or b"")).parent
+            if parent and parent not in heirs and len(heirs) < MAX_PARENTS:
+                is_reserved = self._reconciler.is_reserved(parent)
+                if not (is_reserved or self._registries.is_private(parent)):
+                    await self._admit(parent, b"", heirs)
+        if not self._reconciler.is_stopped(pom.seen):
+            await self._file(registry, pom, [], b"")
 
     async def _file(
         self, registry: Registry, remote: Remote, more: list[Describe], only_if: bytes
@@ -372,7 +399,7 @@ class Admitter:
         when, cached = self._pages.get(project, (0, None))
         if cached and time.monotonic() - when < PAGE_SECONDS and narrowed(*cached).page.files:
             return narrowed(*cached)
-        if not self._reconciler.config.min_age:
+        if not self._reconciler.needs_dates:
             found = narrowed(first, await first.version(target.project, version))
             if found.page.files:
                 return found

@@ -14,6 +14,7 @@ from keelmirror.authority.rules.joining import is_outdated, joined, undated
 from keelmirror.authority.rules.upstream import advised, holds_of
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Rejected
+from keelmirror.intake.assessments import changes
 from keelmirror.intake.feed_ids import FeedIds
 from keelmirror.intake.index import CatalogIndex
 from keelmirror.intake.memory import STALE, Spans
@@ -26,8 +27,15 @@ from keelmirror.intake.upstreams import Followed, Registries
 from keelmirror.intake.web import shown
 from keelmirror.node.lanes import each
 from keelmirror.node.time_slices import TimeSlicer
-from keelmirror.verify.leaves import EVERYTHING, Hold, HoldSource, Project, Range
-from keelmirror.wire.writes import ENTRY_FILES, MAX_ADVISED, Advise, AdviseFromRecords, DatedAdvise
+from keelmirror.verify.leaves import EVERYTHING, FORMAT, Hold, HoldSource, Project, Range
+from keelmirror.wire.writes import (
+    ENTRY_FILES,
+    MAX_ADVISED,
+    Advise,
+    AdviseFromRecords,
+    Assess,
+    DatedAdvise,
+)
 
 MAX_HOLD_BYTES = 1 << 20  # every proof of the project carries it
 BATCH_BYTES = 4 << 20
@@ -237,6 +245,23 @@ class Adviser:
         for rows in stages:
             rows.sort(key=lambda row: row[0])  # neighbours share tree nodes and pages
             await self._save([op for _, op in rows])
+        await self._save_assessments(is_stale)
+
+    async def _save_assessments(self, is_stale: bool) -> None:
+        """After all holds, since malware comes first."""
+        ops, pace, view = list[Assess](), TimeSlicer(), self._catalog.view
+        must_wait = is_stale or (view().format < FORMAT and len(view()) > 0)
+        for name in self._pending:
+            records = [by_id[name] for by_id in self._records.values() if name in by_id]
+            earlier = self._index.assessed.get(name, ())
+            if records and (earlier or any(it.assessments for it in records)):
+                unsure = any(self._may_name_more(feed, name) for feed in self._records)
+                self._deferred.update([name] * (unsure or must_wait))
+                ops += () if must_wait else changes(view(), records, earlier, unsure=unsure)
+            if pace.due():
+                await pace.rest()
+        if ops:
+            await self._save(ops)
 
     async def adopt(self, spans: Spans) -> None:
         """Save the ranges that format 1 kept in this node's folder alone."""
@@ -349,7 +374,7 @@ class Adviser:
         self._memory.alert(f"huge {op.id} {project}", text)
         return replace(op, versions=(), ranges=(EVERYTHING,))
 
-    async def _save(self, ops: Sequence[Advise]) -> None:
+    async def _save(self, ops: Sequence[Advise | Assess]) -> None:
         self._rejected = set()
         await each(_batches(ops), self._send, 2 * LANES)
         await self.reach(self._saved)
@@ -362,7 +387,7 @@ class Adviser:
                     await self._catalog.beat_at(index)
                     return
 
-    async def _send(self, ops: Sequence[Advise]) -> None:
+    async def _send(self, ops: Sequence[Advise | Assess]) -> None:
         """A write that is rejected is halved, until the advisory at fault is alone."""
         try:
             index = await self._saver.save(ops)
@@ -404,11 +429,11 @@ def _wanted(records: Sequence[Advisory]) -> dict[Target, Advise]:
     return wanted
 
 
-def _weight(op: Advise) -> int:
+def _weight(op: Advise | Assess) -> int:
     return sum(map(len, op.versions)) + sum(len(it.start) + len(it.end) for it in op.ranges)
 
 
-def _batches(ops: Iterable[Advise]) -> Iterator[list[Advise]]:
+def _batches(ops: Iterable[Advise | Assess]) -> Iterator[list[Advise | Assess]]:
     batch, size = [], 0
     for op in ops:
         batch.append(op)

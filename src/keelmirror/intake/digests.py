@@ -23,7 +23,7 @@ from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.work import Turns
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Blob, Entry, State
-from keelmirror.verify.verdict import is_stopped
+from keelmirror.verify.verdict import is_held_by_policy_alone, is_stopped
 from keelmirror.wire.writes import Take
 
 log = logging.getLogger(__name__)
@@ -61,7 +61,8 @@ class _Attempt(NamedTuple):
 
 
 def _lacks_digest(entry: Entry) -> bool:
-    return (not entry.digest or bool(entry.disputed)) and is_stopped(entry)
+    is_unknown = not entry.digest or bool(entry.disputed)
+    return is_unknown and is_stopped(entry) and not is_held_by_policy_alone(entry)
 
 
 def _as_stated(entry: Entry) -> Entry:

@@ -6,6 +6,7 @@ import time
 from collections import OrderedDict
 from collections.abc import Iterable
 
+from keelmirror.authority.rules.policy import FLAWS, Flaw
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.intake.reconcile import Reconciler
@@ -19,11 +20,14 @@ from keelmirror.verify.leaves import (
     Leaf,
     Project,
     Release,
+    Setting,
     State,
     decode_leaves,
 )
 from keelmirror.verify.records import decode_delta
-from keelmirror.verify.verdict import is_stopped
+from keelmirror.verify.verdict import ABOUT_PUBLIC, is_held_by_policy_alone, is_stopped
+from keelmirror.wire.messages import decode
+from keelmirror.wire.policy import AGE
 
 
 def stops_bytes(leaf: Project | Release) -> bool:
@@ -42,6 +46,7 @@ class CatalogIndex:
         self._reconciler, self._signed_catalog = reconciler, reconciler.signed_catalog
         self.followed: dict[Target, str] = {}  # upstream's projects that have files here: its name
         self.advised: dict[str, set[Target]] = {}  # by advisory: the projects that it has held
+        self.assessed: dict[str, set[Target]] = {}  # and those that it has called vulnerable
         self.readvised: dict[str, int] = {}  # advisories whose holds may have changed: the version
         self._advisories: dict[Target, tuple[str, ...]] = {}  # by project
         self.undigested: dict[Target, int] = {}  # projects with such files stopped: at what version
@@ -108,6 +113,9 @@ class CatalogIndex:
                 self._note_project(Target(leaf.ecosystem, leaf.project), leaf)
             elif type(leaf) is Entry and not leaf.dropped:
                 self._note_file(Target(leaf.ecosystem, leaf.project), leaf)
+            elif type(leaf) is Setting and leaf.group.startswith(FLAWS):
+                said = decode(leaf.value, Flaw).said
+                self.assessed.setdefault(said.id, set()).add(Target(said.ecosystem, said.project))
             if isinstance(leaf, Project | Release) and stops_bytes(leaf):
                 self.stopped_by_name[project := Target(leaf.ecosystem, leaf.project)] = None
                 self.stopped_by_name.move_to_end(project)
@@ -151,8 +159,12 @@ class CatalogIndex:
                 upstream.witnesses.answered(project.project)
             tier = Tier.SEEN if file.state is State.SEEN and not file.is_kept else Tier.ADMITTED
             upstream.schedule.add(project, tier, time.monotonic() if self._version else -math.inf)
+            if self._version and any(it.id == AGE for it in file.holds):
+                upstream.schedule.hurry(project)  # its date may only be that of its admission
         if file.state is State.REVOKED and file.role is not ecosystem(file.ecosystem).role(file):
             self._alert_of_twins(file)
+        if file.holds and is_held_by_policy_alone(file):
+            return None
         if (not file.digest or file.disputed) and is_stopped(file):
             self.undigested[project] = self._version
         elif file.state is State.HELD:
@@ -163,7 +175,7 @@ class CatalogIndex:
         """An admitted file may be installed somewhere, so a person is told of intake's holds."""
         target = Target.of(file)
         for hold in target.with_digest(file.digest).holds(self._reconciler.leaves_about(file)):
-            if hold.source is not HoldSource.PERSON:
+            if hold.source in ABOUT_PUBLIC:
                 held = target if hold in file.holds else target.release
                 text = f"{held} is held: {hold.reason}; it had been admitted"
                 self._reconciler.memory.alert(f"{hold.id or 'removed'} {held}", text)

@@ -18,11 +18,15 @@ from keelmirror.ecosystems.base import Ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.upstream import seconds_of
 from keelmirror.errors import KeelError
-from keelmirror.verify.leaves import Packed, Range
+from keelmirror.intake.severities import severity_of
+from keelmirror.verify.leaves import Hold, HoldSource, Packed, Range
+from keelmirror.verify.verdict import covers
+from keelmirror.wire.writes import Assess
 
 MAX_RECORD_BYTES = 16 << 20
 MAX_DOCUMENT_BYTES = 1 << 30
 MAX_DEPTH = 50
+_COMPARED_RANGES = 20
 EMBEDDED_MALICIOUS_CODE = "CWE-506"
 # PyPI's own advisories have no CWE. A flaw that "a malicious server" can exploit is no malware.
 _SUSPECT = re.compile(
@@ -61,6 +65,7 @@ class Advisory(Packed, frozen=True):
     suspicion: str = ""  # what it names and says, if it is not marked as malware but reads like it
     located: bool = False  # it names a repository, and so is not about the public registry
     modified: int = 0  # nanoseconds since 1970, if it has a date that can be true
+    assessments: tuple[Assess, ...] = ()  # for the policy, unless it is about malware
 
 
 class FeedBatch(NamedTuple):
@@ -94,10 +99,12 @@ class _Affected(msgspec.Struct, gc=False):
     package: _Package | None = None
     versions: list[Any] | None = None
     ranges: list[_Range] | None = None
+    severity: Any = None
 
 
 class _Specific(msgspec.Struct, gc=False):
     cwe_ids: Any = None
+    severity: Any = None
 
 
 class _Categories(msgspec.Struct, gc=False):
@@ -119,6 +126,7 @@ class _Record(msgspec.Struct, gc=False):
     summary: Any = None
     details: Any = None
     aliases: Any = None
+    severity: Any = None
     affected: list[msgspec.Raw] | None = None
     database_specific: _Specific | None = None
 
@@ -265,11 +273,12 @@ def _advisory(record: _Record) -> Advisory:
         or repr(EMBEDDED_MALICIOUS_CODE) in weaknesses
         or any(map(_is_marked_malicious, record.affected or ()))
     )
-    if 0 < withdrawn <= seconds_of(record.modified.upper()) or not (
-        malware
-        or _SUSPECT.search(f"{record.summary} {record.details} {record.aliases} {weaknesses}")
-    ):
+    if 0 < withdrawn <= seconds_of(record.modified.upper()):
         return Advisory(name)
+    assessments = () if malware else tuple(_assessments(name, record))
+    words = f"{record.summary} {record.details} {record.aliases} {weaknesses}"
+    if not (malware or _SUSPECT.search(words)):
+        return Advisory(name, withdrawn=withdrawn * bool(assessments), assessments=assessments)
     reason = f"{name}: {str(record.summary or 'malware')[:300]}"
     flaws = ["its text is not valid Unicode"] if "\ufffd" in reason else []
     if record.withdrawn and not withdrawn:
@@ -296,7 +305,8 @@ def _advisory(record: _Record) -> Advisory:
     if not malware:
         projects = ", ".join(str(Target(*key)) for key in list(named)[:5])
         said = " ".join(str(record.summary or record.details).split())[:300]
-        return Advisory(name, withdrawn=withdrawn, suspicion=projects and f"{projects}: {said}")
+        suspicion = projects and f"{projects}: {said}"
+        return Advisory(name, withdrawn=withdrawn, suspicion=suspicion, assessments=assessments)
     # By OSV's rule such a package has no affected version: a GIT range is one of commits.
     unread += (
         f"it gives no version of {Target(it.ecosystem, it.project)}, and no range of versions"
@@ -305,6 +315,32 @@ def _advisory(record: _Record) -> Advisory:
     )
     flaw = next(iter(flaws + unread), "")
     return Advisory(name, reason, claims, withdrawn, flaw, bool(unread), located=located)
+
+
+def _assessments(name: str, record: _Record) -> Iterator[Assess]:
+    """For each package that it gives a severity and some versions."""
+    word = record.database_specific and record.database_specific.severity
+    for raw in record.affected or ():
+        try:
+            affected = _decode_affected(raw)
+            target = _target(affected.package or _Package())
+        except (*_MALFORMED, KeelError):
+            continue
+        if target and (
+            severity := severity_of(affected.severity) or severity_of(record.severity, word)
+        ):
+            kind, versions, ranges = (
+                WITH_INSTALLERS[target.ecosystem],
+                dict[str, None](),
+                dict[Range, None](),
+            )
+            affected.versions = [*filter(None, [target.version]), *(affected.versions or ())]
+            _add_affected(kind, affected, versions, ranges, [])
+            # Feeds spell out the versions of each range, which every mirror would have to store.
+            within = Hold(HoldSource.POLICY, ranges=tuple(ranges)[:_COMPARED_RANGES])
+            others = tuple(it for it in versions if not (ranges and covers(within, it, kind)))
+            if others or ranges:
+                yield Assess(target.ecosystem, target.project, name, severity, others, (*ranges,))
 
 
 def _is_marked_malicious(affected: msgspec.Raw) -> bool:

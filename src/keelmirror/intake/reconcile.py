@@ -18,6 +18,7 @@ from keelmirror.node.series import standing_for
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State, own_key
 from keelmirror.verify.verdict import is_revoked
+from keelmirror.wire.policy import APPLIED_SETTING, Policy, decode_applied
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import AnyOp, Describe, Take
 
@@ -47,6 +48,15 @@ class Reconciler:
                 self._reserved += (reserved_start(prefix),)
             except KeelError as error:
                 memory.trouble(f"reserved {prefix}", f"{error}, so it protects nothing")
+
+    @property
+    def policy(self) -> Policy:
+        return decode_applied(self.signed_catalog.view().setting(*APPLIED_SETTING)).policy
+
+    @property
+    def needs_dates(self) -> bool:
+        """Which some upstreams give only for further requests."""
+        return bool(self.config.min_age or self.policy.min_age)
 
     def is_reserved(self, target: Target) -> bool:
         starts = self._reserved

@@ -179,7 +179,7 @@ class Refresher:
         lacking = frozenset(missing_from(known, page))
         held = await self._saver.save(await self._removals(project, page, lacking, suspicion))
         offered = page if leaf.listed else page._replace(files=self._of_interest(known, page))
-        if reconciler.config.min_age:
+        if reconciler.needs_dates:
             offered = await self._registry.dated(offered)
         if leaf.listed:
             changes = reconciler.whole_listing(project, known, offered, source)

@@ -12,7 +12,7 @@ from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import AuditEvent
 from keelmirror.wire.writes import ENTRY_FILES
 
-STOP_ACTIONS = "revoke", "hold", "release"
+STOP_ACTIONS = "revoke", "hold", "release", "warn"
 # A write goes on in the next version once it has filled one. The log does not link the two, so a
 # part that is this large is taken to be continued by the next with the same author and reason.
 LARGE_PART = ENTRY_FILES // 4

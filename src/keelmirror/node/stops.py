@@ -40,7 +40,7 @@ from keelmirror.verify.leaves import (
     own_key,
     tombstone_key,
 )
-from keelmirror.verify.verdict import for_series, is_stopped
+from keelmirror.verify.verdict import ABOUT_PUBLIC, for_series, is_stopped
 from keelmirror.wire.incidents import Finding, StopsPage, Summary, merged
 
 PAGE_SECONDS = 1
@@ -289,12 +289,14 @@ class _Reader:
         held = []
         spared = asked and asked.version and is_published_here(self._view, asked)
         for hold in leaf.holds:
-            if spared and hold.source is not HoldSource.PERSON:
+            if spared and hold.source in ABOUT_PUBLIC:
                 continue
             if hold.proposer and isinstance(leaf, Entry | Release) and leaf.state is State.REVOKED:
                 continue  # it no longer awaits a second person
             if hold.status is HoldStatus.ACTIVE:
                 held.append(Finding(name, "held", hold))
+            elif hold.status is HoldStatus.WARNING:
+                found.append(Finding(name, "warning", hold))
             elif hold.source is not HoldSource.PERSON and would_cover(leaf, hold, asked):
                 found.append(Finding(name, "overruled", hold))
         if not held:

@@ -65,6 +65,7 @@ class Facts:
         self._starts: set[bytes] | None = None  # of the facts' digests, until they change
         self._doubts: dict[bytes, set[bytes] | None] = {}
         self.unsaved = False
+        self.with_holds = set[bytes]()  # prefixes that this process has learnt, which may warn
 
     def advance(self, head: Statement, says: Statement, records: Sequence[Record]) -> None:
         """Take the records that lead up to a verified beat, and roll on to the newest one."""
@@ -142,6 +143,9 @@ class Facts:
             self._drop(list(self._facts))
             self.version, self._record = head.version, head.record
         self._facts.update(new)
+        self.with_holds.update(
+            key for key, leaves in new.items() if leaves and getattr(leaves[0], "holds", None)
+        )
         self._starts = None
         self._drop(list(islice(self._facts, max(0, len(self._facts) - MAX_FACTS))))
         self.unsaved = True

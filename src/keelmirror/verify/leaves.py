@@ -60,12 +60,14 @@ class HoldSource(IntEnum):
     PERSON = 0  # which one is in the audit log
     ADVISORY = 1
     REMOVAL = 2  # from upstream
+    POLICY = 3  # only in a file's own entry. Since format 6
 
 
 class HoldStatus(IntEnum):
     ACTIVE = 0
     ENDED = 1  # by a person. It is kept so that its source does not place it again
     EXEMPT = 2  # a person has exempted this version or file from its owner's wider hold
+    WARNING = 3  # the policy's, during its grace
 
 
 class Range(Strict, frozen=True):
@@ -94,6 +96,7 @@ class Hold(Packed, frozen=True):
     since: int = 0  # the version of the catalog in which it was last placed, changed or ended
     proposer: str = ""  # a pseudonym of the token that wants it revoked, and may not alone
     # Of an advisory on a project: a tag of each feed, and when its newest record was modified.
+    # Of the policy's: 0, and when its grace began.
     dates: tuple[tuple[int, int], ...] = ()
 
     @property

@@ -25,6 +25,8 @@ from keelmirror.verify.leaves import (
     Tombstone,
 )
 
+BY_POLICY = "the policy's "  # a reason starts so only if nothing but the policy holds a file
+ABOUT_PUBLIC = HoldSource.ADVISORY, HoldSource.REMOVAL
 _WHOLES = Release, Project
 _NAMED = Entry, Release, Project
 _ALLOWED = State.ALLOWED  # looking a member up takes longer than the comparison
@@ -126,9 +128,8 @@ def _weigh(question: Question, leaves: Sequence[Leaf], versions: Versions | None
     ):
         return ruling(question, about, versions)
     for state in _GRAVEST_FIRST if question.version else reversed(_GRAVEST_FIRST):
-        for file in files:
-            if file.standing is state:
-                return Verdict(state, file.reason)
+        if same := [it for it in files if it.standing is state]:
+            return Verdict(state, min(same, key=is_held_by_policy_alone).reason)
     return Verdict(State.ALLOWED, "", files + allowed_files(graph) if graph else files)
 
 
@@ -159,7 +160,10 @@ def ruling(question: Question, leaves: Sequence[Leaf], versions: Versions | None
                 return Verdict(State.REVOKED, leaf.reason)
             reasons.append(leaf.reason)  # format 1's hold
     if any(getattr(leaf, "holds", None) for leaf in leaves):
-        reasons += [hold.reason for hold in holds_on(question, leaves, versions)]
+        holds = holds_on(question, leaves, versions)
+        reasons += (it.reason for it in holds if it.source is not HoldSource.POLICY)
+        reasons = [f"held: {it}" if it.startswith(BY_POLICY) else it for it in reasons]
+        reasons += (it.reason for it in holds if it.source is HoldSource.POLICY)
     if reasons:
         return Verdict(State.HELD, "; ".join(dict.fromkeys(it or "held" for it in reasons))[:1000])
     return Verdict(State.UNLISTED)
@@ -188,7 +192,7 @@ def holds_on(question: Question, leaves: Sequence[Leaf], versions: Versions | No
                     and covers(hold, question.version, versions)
                 ]
                 exempt.update(hold.owner for hold in leaf.holds if hold.status is HoldStatus.EXEMPT)
-    peoples = [hold for hold in found if hold.source is HoldSource.PERSON]
+    peoples = [hold for hold in found if hold.source not in ABOUT_PUBLIC]
     spared = len(peoples) < len(found) and _is_published_here(question, leaves, versions)
     return peoples if spared else found
 
@@ -256,6 +260,23 @@ def concerns(question: Question, leaf: Leaf, versions: Versions | None) -> bool:
 
 def is_stopped(file: Entry) -> bool:
     return file.standing in (State.REVOKED, State.HELD)
+
+
+def is_held_by_policy_alone(file: Entry) -> bool:
+    return file.reason.startswith(BY_POLICY) and file.standing is State.HELD and bool(file.holds)
+
+
+def without_policy(leaf: Leaf) -> Leaf:
+    """As it would be with no policy, for judging what is installed."""
+    if not (type(leaf) is Entry and is_held_by_policy_alone(leaf)):
+        return leaf
+    state = _ALLOWED if leaf.state is State.HELD else leaf.state
+    holds = tuple(it for it in leaf.holds if it.source is not HoldSource.POLICY)
+    return replace(leaf, state=state, reason="", holds=holds)
+
+
+def warnings_of(file: Entry) -> list[str]:
+    return [it.reason for it in file.holds if it.status is HoldStatus.WARNING]
 
 
 def is_revoked(file: Entry, release: Release | None) -> bool:

@@ -19,7 +19,7 @@ MAX_EVENTS = 20  # in one message. The rest are counted
 MAX_TARGETS = 20  # of one event
 SPELLED_OUT = 3  # of those, in the text
 MAX_LINE = 700
-_VERBS = {"revoke": "revoked", "hold": "held", "release": "released"}
+_VERBS = {"revoke": "revoked", "hold": "held", "release": "released", "warn": "warns of"}
 
 Event = dict[str, Any]
 

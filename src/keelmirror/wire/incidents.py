@@ -3,7 +3,7 @@ something is stopped.
 """
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Literal
 
 import msgspec
@@ -29,6 +29,8 @@ ACTIONS = (
     "revoke",
     "hold",
     "release",
+    "warn",
+    "waive",
     "delete",
     "undelete",
     "claim",
@@ -117,7 +119,7 @@ class StopsAsk(msgspec.Struct, frozen=True):
 
 
 # settled: an advisory that only names versions, each of which has been revoked or overruled.
-Standing = Literal["revoked", "held", "settled", "overruled"]
+Standing = Literal["revoked", "held", "warning", "settled", "overruled"]
 
 
 class Finding(msgspec.Struct, array_like=True, gc=False):
@@ -158,6 +160,7 @@ class Finding(msgspec.Struct, array_like=True, gc=False):
     def owner(self) -> str:
         """Its source in words."""
         others = {HoldSource.PERSON: "a person", HoldSource.REMOVAL: "removal from upstream"}
+        others[HoldSource.POLICY] = "the policy"
         return others.get(self.hold.source) or f"advisory {self.hold.id}"
 
 
@@ -172,6 +175,12 @@ _WHOLE = {
 def _range(span: Range) -> str:
     end = span.end and f"{'<=' if span.inclusive else '<'}{span.end}"
     return f"{span.start and '>=' + span.start} {end}".strip() or "all"
+
+
+def counts_by_source(counts: Mapping[HoldSource, int]) -> dict[str, int]:
+    """The policy's is there only while it holds something."""
+    shown = (it for it in HoldSource if counts[it] or it is not HoldSource.POLICY)
+    return {it.name.lower(): counts[it] for it in shown}
 
 
 def merged(findings: Iterable[Finding]) -> list[Finding]:

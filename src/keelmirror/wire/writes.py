@@ -8,6 +8,7 @@ from keelmirror.trust.tokens import Grant
 from keelmirror.verify.beats import Count
 from keelmirror.verify.leaves import FORMAT, Blob, Entry, HoldSource, Range, State, Strict
 from keelmirror.verify.seals import Announcement
+from keelmirror.wire.policy import Policy, Seconds, Severity
 
 LEADER = "/v1/leader"  # GET; Lead, or status 503 from a replica that does not lead
 UPLOAD = "/v1/upload"  # frames: BLOB..., END. A large blob is PUT to UPLOAD/HEX?size=BYTES
@@ -291,6 +292,38 @@ class Announce(Op, frozen=True):
     announcement: Announcement
 
 
+class ApplyPolicy(Op, frozen=True):
+    """Replace the policy. The leader then judges every file again."""
+
+    new_feature = "`keel policy apply`"
+    policy: Policy
+
+
+class Waive(Op, frozen=True):
+    """Exempt a target from the policy's present objections, in place of its earlier waiver."""
+
+    new_feature = "`keel waive`"
+    target: str
+    seconds: Seconds  # from when it is saved
+    reason: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_REASON)]
+
+
+class Assess(Op, frozen=True):
+    """Replace what one advisory says of one project's vulnerability. Only a policy acts on it."""
+
+    new_feature = "an advisory's severity"
+    ecosystem: str
+    project: str
+    id: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+    severity: Severity | None = None
+    versions: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_ADVISED)] = ()
+    ranges: Annotated[tuple[Range, ...], msgspec.Meta(max_length=MAX_ADVISED)] = ()
+    dated: int = 0  # when its record was modified, in nanoseconds, if that can be true
+
+    def is_older_than(self, saved: "Assess") -> bool:
+        return 0 < self.dated < saved.dated
+
+
 IntakeOp = (
     Announce
     | Take
@@ -302,6 +335,7 @@ IntakeOp = (
     | Advise
     | DatedAdvise
     | AdviseFromRecords
+    | Assess
     | Removal
     | FeedRead
     | Compared
@@ -320,6 +354,8 @@ AnyOp = (
     | Notice
     | Set
     | FinishUpgrade
+    | ApplyPolicy
+    | Waive
     | SignIn
     | SignOut
     | IntakeOp

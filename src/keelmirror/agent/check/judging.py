@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
-from keelmirror.client.freshness.refusals import refusal_of
+from keelmirror.client.freshness.refusals import is_policys, refusal_of
 from keelmirror.client.writer.series import own_builds, stopped_builds
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.pins import Holding, Pin
@@ -21,6 +21,7 @@ from keelmirror.install.origins import packages_in
 from keelmirror.toolchains import SUPPORT
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf
+from keelmirror.verify.verdict import without_policy
 
 _REMEMBERED = 100_000
 
@@ -47,9 +48,13 @@ class Judge:
         self._partly_stopped = set[Target]()  # the releases that were met with a stopped sdist
         self._wheels = set[object]()  # the installed packages of those that are no builds
 
-    async def stopped(self, holdings: Sequence[Holding], *, every_digest: bool) -> list[Found]:
+    async def stopped(
+        self, holdings: Sequence[Holding], *, every_digest: bool, with_policy: bool = False
+    ) -> list[Found]:
         """Without `every_digest`, a digest is looked up by itself only if the file is local:
         an installer can get no other file that the catalog does not list.
+
+        `with_policy` adds what nothing but the policy objects to.
         """
         pins = [(holding, pin) for holding in holdings for pin in holding.pins]
         refusals = await self._refusals(targets := _targets_of(holdings, every_digest))
@@ -71,7 +76,8 @@ class Judge:
         found = (
             await self._client.lookup(questions, from_upstream=every_digest) if questions else []
         )
-        leaves = dict(zip(questions, found, strict=True))
+        stated = dict(zip(questions, found, strict=True))
+        leaves = {question: [*map(without_policy, it)] for question, it in stated.items()}
         result = {}
         for holding, pin in pins if refusals or carriers or builds else ():
             refusal = _refusal(asked[pin], leaves) if pin in asked else None
@@ -81,6 +87,8 @@ class Judge:
                 refusal = refusal or carriers.get(pin.release)
             if pin.release:
                 refusal = refusal or builds.get(pin.release)
+            if with_policy and not refusal and pin in asked:
+                refusal = _refusal(asked[pin], stated)
             if refusal:
                 # An installed package may be judged both with and without its digest.
                 key = pin._replace(digests=()) if pin.installed else pin
@@ -98,7 +106,7 @@ class Judge:
                 found = await self._client.lookup(wholes, from_upstream=False, seeks_stops=True)
                 projects |= zip(wholes, found, strict=True)
             holdings = _with_versions(holdings, unlisted, [projects[it.whole] for it in unlisted])
-        return await self.stopped(holdings, every_digest=False)
+        return await self.stopped(holdings, every_digest=False, with_policy=True)
 
     def may_hold_build(self, holding: Holding) -> bool:
         """Whether only its files can tell, since a file of one of its releases was stopped."""
@@ -153,6 +161,7 @@ class Judge:
             carrier: found._replace(reason=f"it bundles {found.package}: {found.reason}")
             for carrier, inside in bundled.items()
             for found in filter(None, map(refusals.get, inside))
+            if not is_policys(found)
         }
 
     async def _learn_bundled(self, allowed: list[Target]) -> None:

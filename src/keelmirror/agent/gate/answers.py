@@ -1,12 +1,14 @@
 """What the agent's answers to a gate share: the wording of a stop, and the command that asks."""
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
 
 from keelmirror.agent.base.callers import Process
 from keelmirror.agent.state.commands import Commands
 from keelmirror.client.freshness import installs
+from keelmirror.client.freshness.refusals import is_policys
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.errors import Refusal, Refused, error_lines
 
@@ -49,6 +51,14 @@ class Asker:
 
 def first_stop(stopped: dict[Pin, Refusal], holding: Holding) -> Refusal | None:
     return next((stopped[it] for it in holding.pins if it in stopped), None)
+
+
+def sparing_installed(
+    stopped: dict[Pin, Refusal], new: Iterable[Holding] = ()
+) -> dict[Pin, Refusal]:
+    """The policy refuses only what is `new`: being laid, or taken from a cache."""
+    pins = {pin for it in new for pin in it.pins} if stopped else ()
+    return {pin: it for pin, it in stopped.items() if pin in pins or not is_policys(it)}
 
 
 def told_stop(refusal: Refusal, holding: Holding) -> Message:

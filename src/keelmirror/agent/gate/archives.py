@@ -11,7 +11,7 @@ from pathlib import Path
 
 from keelmirror.agent.base.callers import Process
 from keelmirror.agent.gate import local_wheels, outages, unknown_archives
-from keelmirror.agent.gate.answers import Asker, Message, first_stop, told_stop
+from keelmirror.agent.gate.answers import Asker, Message, first_stop, sparing_installed, told_stop
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.project_caches import may_be_yarns, unlisted, would_be_deleted
@@ -75,6 +75,7 @@ class ArchiveJudge:
         if failure and is_npms and named.suffix == ".zip":
             start = outages.start_of_outage(service.client, question["since"])
             to_install = not outages.runs_from_earlier_map(named, reader, start)
+        stopped = sparing_installed(stopped, [holding] * to_install)
         refusal = first_stop(stopped, holding) or (failure if to_install else None)
         if not (refusal or failure or is_new):
             refusal = await unlisted(self._verdicts.service.client, named, pins, question["by"])

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from keelmirror.agent.check.judging import Found
 from keelmirror.agent.gate import local_wheels
-from keelmirror.agent.gate.answers import Asker, Message, told_stop
+from keelmirror.agent.gate.answers import Asker, Message, sparing_installed, told_stop
 from keelmirror.agent.gate.cache_misses import got_by, is_frozen, named_among
 from keelmirror.agent.gate.leftovers import take_out
 from keelmirror.agent.gate.starts import Install
@@ -36,6 +36,7 @@ class EndJudge:
 
         holdings = await asyncio.to_thread(list, read())
         stopped = await _stopped_now(self._verdicts, [pin for it in holdings for pin in it.pins])
+        stopped = sparing_installed(stopped)  # what the command has laid is judged apart
         found = [
             Found(it, pin, stopped[pin]) for it in holdings for pin in it.pins if pin in stopped
         ]

@@ -4,10 +4,11 @@ import asyncio
 import time
 from collections.abc import Collection, Iterator
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 
 from keelmirror.agent.gate import local_wheels, outages
-from keelmirror.agent.gate.answers import Asker, Message, first_stop, told_stop
+from keelmirror.agent.gate.answers import Asker, Message, first_stop, sparing_installed, told_stop
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.downloads import taker_of
@@ -63,6 +64,8 @@ class FolderJudge:
             )
         except Refused as error:
             stopped, failure = self._verdicts.known_among(pins), error.refusals[0]
+        cached = (it for it in packages if not it.installed)
+        stopped = sparing_installed(stopped, (it.holding for it in chain(new, cached)))
         if failure:  # an install that had ended before is installed code
             judged = set(left.get("judged", ())) if left else set()
             new = [it for it in new if str(it.holding.path) not in judged]

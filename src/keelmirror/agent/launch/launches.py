@@ -22,6 +22,7 @@ from keelmirror.agent.gate.leftovers import left_anywhere, require_clear
 from keelmirror.agent.gate.mount_views import sees_as
 from keelmirror.agent.gate.verdicts import OFFLINE
 from keelmirror.agent.indexes.indexes import MAYBE_ELSEWHERE
+from keelmirror.agent.launch import grace
 from keelmirror.agent.launch.missed import read_sent_wheels, was_missed
 from keelmirror.agent.launch.preparing import Preparer
 from keelmirror.agent.launch.reporting import RunReporter
@@ -461,7 +462,7 @@ def _closing_words(
         withheld += (it for it in refused if it.package.startswith("sha256:"))  # as by `curl | sh`
     withheld = [it for it in withheld if it.package not in command.told]
     lines = error_lines(Refused(withheld)) if withheld else []
-    return {"lines": lines + _doubt(service, command)}
+    return {"lines": lines + grace.warnings(service, command) + _doubt(service, command)}
 
 
 def _doubt(service: Service, command: Command) -> list[str]:

@@ -11,12 +11,14 @@ from keelmirror.authority.rules.marking import DEFERRALS
 from keelmirror.authority.rules.migration import SALT_BYTES
 from keelmirror.authority.rules.overlay import Overlay, same_name
 from keelmirror.authority.rules.plan import DeltaPlan
+from keelmirror.authority.rules.policy import holds_in
 from keelmirror.authority.rules.steps import (
     Add,
     AdviseStep,
     DeleteStep,
     GiveBackStep,
     NoticeStep,
+    PolicyStep,
     RemovalStep,
     Restate,
     RevealStep,
@@ -25,6 +27,7 @@ from keelmirror.authority.rules.steps import (
     StopStep,
     Sweep,
     TagStep,
+    WaiveStep,
 )
 from keelmirror.authority.rules.unshared import ALL_VERSIONS
 from keelmirror.catalog.view import FORMAT_SETTING
@@ -43,6 +46,7 @@ from keelmirror.verify.leaves import (
     Entry,
     HeldBytes,
     HoldSource,
+    HoldStatus,
     Leaf,
     Project,
     Release,
@@ -50,11 +54,11 @@ from keelmirror.verify.leaves import (
     Tombstone,
     encode_value,
 )
-from keelmirror.verify.verdict import is_stopped
+from keelmirror.verify.verdict import is_stopped, warnings_of
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING
 from keelmirror.wire.census import OLDEST_CLIENT_SETTING
 from keelmirror.wire.incidents import utc
-from keelmirror.wire.writes import Set, SignIn, SignOut
+from keelmirror.wire.writes import ApplyPolicy, Set, SignIn, SignOut
 
 EVENT_KEYS = 256  # in one leaf
 MAX_DETAIL = 1000
@@ -74,6 +78,9 @@ class AuditLog:
         """Call it after the plan has taken the step."""
         amended, self._plan.amended = self._plan.amended, []
         described, freed = _describe(cause := step.cause if isinstance(step, Sweep) else step), []
+        if isinstance(cause, PolicyStep) and not described:
+            self._note_judged(cause, amended)
+            return
         if described and described[0] == "release":  # its sweep may meet another write's tombstone
             amended = [it for it in amended if not _is_revoked_file(it[1])] or amended
         if isinstance(cause, AdviseStep) and described and described[0] == "hold":
@@ -113,6 +120,21 @@ class AuditLog:
         for key, leaf in freed:
             assert isinstance(cause, AdviseStep)
             self._changed[_unnamed(cause)][self._reference(key, leaf)] = None
+
+    def _note_judged(self, step: PolicyStep, amended: list[tuple[bytes, Leaf]]) -> None:
+        """But for a waiver, files that were never admitted are left out: they are legion."""
+        for key, file in ((key, it) for key, it in amended if type(it) is Entry):
+            name, freed = self._reference(key, file), "the policy allows it"
+            if isinstance(step, WaiveStep):
+                end = f"until {utc(step.until(self._plan.now))}" if step.op.seconds else "ended"
+                self._changed["waive", f"{end}: {step.op.reason}"][name] = None
+                freed = f"waived {end}: {step.op.reason}"
+            holds = (it for it in holds_in(file) if it.status is HoldStatus.ACTIVE)
+            if file.state is State.HELD and (reasons := [it.reason for it in holds]):
+                self._changed["hold", "; ".join(reasons)][name] = None
+            elif file.state is State.ALLOWED:
+                warning = "; ".join(warnings_of(file))
+                self._changed[("warn", warning) if warning else ("release", freed)][name] = None
 
     def note_revoked(self, reason: str, keys: Iterable[bytes]) -> None:
         """For leaves that are alone at their keys."""
@@ -167,6 +189,8 @@ def _describe(step: Step | None) -> tuple[str, str] | None:
         return "deprecate", "(taken back)" if step.text is None else step.text
     if isinstance(step, GiveBackStep):
         return "claim", "(given back to upstream)"
+    if isinstance(step, ApplyPolicy):
+        return "set", f"the policy: {msgspec.json.encode(step.policy).decode()}"
     if isinstance(step, Rotate):
         return "set", f"root {step.version}"
     if isinstance(step, Set):

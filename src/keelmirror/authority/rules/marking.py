@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from keelmirror.authority.rules import copies, image_holds, images
+from keelmirror.authority.rules import copies, image_holds, images, policy
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.sparing import spared, was_spared
 from keelmirror.ecosystems.linked import BLOB, MANIFEST, digest_in, is_linked
@@ -50,6 +50,7 @@ def add(plan: Overlay, key: bytes, entry: Entry) -> None:
 
 def mark(plan: Overlay, key: bytes, entry: Entry) -> None:
     """Store a file in the state that its stops give it, and pass those on to its bytes."""
+    entry = policy.judge(plan, key, entry)
     leaves = [entry, *plan.judging(file := Target.of(entry), key)]
     if not entry.was_admitted and _is_internal(plan.project(entry, key)[1]):
         plan.amend(key, dropped(entry))  # its name has been taken over
@@ -245,7 +246,8 @@ def _is_internal(project: Project | None) -> bool:
 
 def dropped(entry: Entry) -> Entry:
     names = entry.ecosystem, entry.project, entry.version, entry.filename
-    return Entry(*names, b"", 0, state=State.SEEN, gone=True, holds=entry.holds)
+    holds = tuple(it for it in entry.holds if it.source is not HoldSource.POLICY)
+    return Entry(*names, b"", 0, state=State.SEEN, gone=True, holds=holds)
 
 
 def _stop_of_bytes(

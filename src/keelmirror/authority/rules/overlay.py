@@ -8,7 +8,7 @@ from functools import cached_property
 from heapq import merge
 from itertools import chain, groupby
 from operator import attrgetter, itemgetter
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -40,10 +40,12 @@ from keelmirror.verify.leaves import (
     setting_key,
     tombstone_key,
 )
+from keelmirror.wire.policy import Applied
 from keelmirror.wire.writes import MAX_LEAF_BYTES, MAX_LISTED
 
 L = TypeVar("L", bound=Leaf)
 Files = list[tuple[bytes, Entry]]  # with their keys
+Licenses = dict[tuple[bytes, bytes], str | None]  # by key and digest. None if it cannot be read
 FILE_BYTES = 2048  # of changes count as one more file, so that no delta is too large to read
 
 
@@ -87,6 +89,10 @@ class Overlay:
         self.unfinished: list[Target] = []  # sweeps that go on in the next version
         self.unreleased: Files = []  # what a release by digest leaves to the next version
         self.tagged_since: dict[int, set[str]] = {}  # by version: see `deleting`
+        self.now = 0  # in seconds since 1970, if it knows
+        self.policy: Applied | None = None  # once it has been read, as are these:
+        self.flaws: dict[Target, list[Any]] = {}
+        self.licenses: Licenses = {}
         # Where to look for leaves that the view lacks.
         self._by_project: defaultdict[bytes, set[bytes]] = defaultdict(set)
         self._by_digest: defaultdict[bytes, set[bytes]] = defaultdict(set)
@@ -155,6 +161,7 @@ class Overlay:
 
     def undo(self) -> None:
         """Take back the changes since `begin`."""
+        self.policy, self.flaws = None, {}
         while self._earlier:
             key, value = self._earlier.pop()
             if value is None:

@@ -10,6 +10,7 @@ from keelmirror.authority.rules import (
     marking,
     migration,
     own_builds,
+    policy_changes,
     publishing,
     stopping,
     upstream,
@@ -25,6 +26,7 @@ from keelmirror.authority.rules.steps import (
     Migrate,
     NoticeStep,
     Objection,
+    PolicyStep,
     Restate,
     RevealStep,
     Rotate,
@@ -73,6 +75,8 @@ class DeltaPlan(Overlay):
         amended = len(self.amended)
         self.files += 1
         self.unfinished, self.unreleased, self.oversized, more = [], [], False, False
+        if isinstance(step, Add) and step.admits:
+            self.licenses[step.key, step.entry.digest] = step.license
         if isinstance(step, Add) and not step.upstream:
             publishing.publish(self, step, self.now)
         elif isinstance(step, StopStep):
@@ -95,6 +99,8 @@ class DeltaPlan(Overlay):
             publishing.notice(self, step)
         elif isinstance(step, GiveBackStep):
             own_builds.give_back(self, step.target)
+        elif isinstance(step, PolicyStep):
+            policy_changes.take(self, step)
         elif isinstance(step, Rotate):
             self._rotate(step)
         elif isinstance(step, Set):

@@ -1,7 +1,7 @@
 """The checks of a write that need no catalog: names, sizes and what the token may do."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -76,6 +76,11 @@ class Add(NamedTuple):
     links: Links | None = None  # of an image's manifest
     subject: bytes | None = None  # the manifest that it is about
     beside: bool = False  # it is the company's own build in an upstream's project
+    license: str | None = None  # once the leader has read it, which it does only for a policy
+
+    @property
+    def admits(self) -> bool:
+        return not (self.unlisted or (self.upstream and self.entry.state is State.SEEN))
 
     @property
     def blobs(self) -> list[Blob]:
@@ -158,6 +163,23 @@ class RevealStep(NamedTuple):
     variants: tuple[bytes, ...]
 
 
+class WaiveStep(NamedTuple):
+    op: writes.Waive
+    target: Target
+    expired: bool = False  # it only ends a waiver whose time is up
+
+    def until(self, now: int) -> int:
+        return now + self.op.seconds + 1  # `now` is rounded down
+
+
+class JudgeStep(NamedTuple):
+    """Apply the policy to a file again."""
+
+    key: bytes
+    entry: Entry
+    license: Mapping[tuple[bytes, bytes], str | None]  # its own, if that has been read
+
+
 class Sweep(NamedTuple):
     """The rest of a step that changes more files than one version should."""
 
@@ -184,6 +206,7 @@ class Edit(NamedTuple):
 IntakeStep = (
     Announce | Add | DescribeStep | AdviseStep | RemovalStep | FeedRead | Compared | InspectedStep
 )
+PolicyStep = writes.ApplyPolicy | writes.Assess | WaiveStep | JudgeStep
 SettingStep = Rotate | Set | SignIn | SignOut
 Step = (
     IntakeStep
@@ -194,6 +217,7 @@ Step = (
     | NoticeStep
     | GiveBackStep
     | SettingStep
+    | PolicyStep
     | Sweep
     | Restate
     | Migrate
@@ -231,6 +255,14 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
             return _stop(op, grant)
         if isinstance(op, writes.Delete):
             return _delete(op, grant)
+        if isinstance(op, writes.ApplyPolicy):
+            _require(grant, "admin")
+            return op
+        if isinstance(op, writes.Waive):
+            if not may_waive(grant):
+                lacks = "lacks the scope revoke for all packages"
+                raise Objection("forbidden", f"the token of {grant.name} {lacks}")
+            return WaiveStep(op, parse_target(op.target))
         if isinstance(op, Set):
             return _set(op, grant, ops)
         if isinstance(op, writes.FinishUpgrade):
@@ -253,6 +285,11 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
     except KeelError as error:
         kind: ProblemKind = "usage" if isinstance(error, UsageError) else "rejected"
         raise Objection(kind, str(error)) from None
+
+
+def may_waive(grant: Grant) -> bool:
+    """A team that may stop its own packages may not exempt them."""
+    return "revoke" in grant.scopes and grant.stops_any
 
 
 def _require(grant: Grant, scope: Scope) -> None:
@@ -316,6 +353,8 @@ def _from_upstream(op: writes.IntakeOp, grant: Grant) -> Step:
         step = _linked(_add(op.entry, project, upstream=True), op)
         return step._replace(source=op.source, again=op.again)
     target = Target(op.ecosystem, ecosystem(op.ecosystem).normalize(op.project))
+    if isinstance(op, writes.Assess):
+        return msgspec.structs.replace(op, project=target.project)
     if isinstance(op, writes.TakeTag):
         if not is_tag(Target(target.ecosystem, target.project, op.tag)):
             raise KeelError(f"{op.tag[:300]!r} is no tag of an image")

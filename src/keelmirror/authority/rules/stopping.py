@@ -51,7 +51,7 @@ from keelmirror.verify.leaves import (
     tombstone_key,
 )
 from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
-from keelmirror.verify.verdict import Verdict, is_stopped
+from keelmirror.verify.verdict import ABOUT_PUBLIC, Verdict, is_stopped
 from keelmirror.wire import writes
 from keelmirror.wire.messages import decode
 from keelmirror.wire.writes import ENTRY_FILES, MAX_LISTED, MAX_REASON
@@ -429,7 +429,7 @@ def _release(plan: Overlay, step: StopStep, files: Files) -> bool:
     op, target, prefix, *_ = step
 
     def is_meant(hold: Hold) -> bool:
-        is_of_kind = hold.source is not HoldSource.PERSON if op.overrule else _is_persons(hold)
+        is_of_kind = hold.source in ABOUT_PUBLIC if op.overrule else _is_persons(hold)
         return is_of_kind and hold.owner in (op.owners or [hold.owner])
 
     def ends(hold: Hold) -> bool:

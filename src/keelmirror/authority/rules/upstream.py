@@ -7,7 +7,7 @@ from operator import itemgetter
 
 from msgspec.structs import replace
 
-from keelmirror.authority.rules import image_holds, images, overruling, sparing
+from keelmirror.authority.rules import image_holds, images, overruling, policy, sparing
 from keelmirror.authority.rules.joining import latest_dates, sparing_later, undated
 from keelmirror.authority.rules.marking import (
     active,
@@ -53,7 +53,7 @@ from keelmirror.verify.leaves import (
     Tombstone,
 )
 from keelmirror.verify.seals import COMPARISON_SETTINGS, FEED_SETTINGS, INTAKE_SETTINGS
-from keelmirror.verify.verdict import is_revoked, is_stopped
+from keelmirror.verify.verdict import is_held_by_policy_alone, is_revoked, is_stopped
 from keelmirror.wire import writes
 from keelmirror.wire.messages import encode
 
@@ -162,9 +162,12 @@ def _bring(plan: Overlay, step: Add, now: int) -> None:
             plan.doubt(old.digest)  # or a client would go on with the manifest that it has
             return add(plan, key, replace(new, bundles=entry.bundles, inspected=entry.inspected))
         if entry.published and entry.published != old.published:
-            plan.amend(key, replace(old, published=entry.published))
+            plan.amend(key, old := replace(old, published=entry.published))
+            if policy.judged(plan, key, old) is not old:
+                mark(plan, key, old)
         return None  # a file name never changes its bytes
-    if old and is_stopped(old) and old.digest not in (b"", entry.digest):
+    is_held = old and is_stopped(old) and not is_held_by_policy_alone(old)
+    if old and is_held and old.digest not in (b"", entry.digest):
         return None  # its holds on those bytes could never end
     if entry.dropped:
         if old and (old.digest or not (old.disputed and is_stopped(old))):  # its copies come first
@@ -287,7 +290,7 @@ def _advise(plan: Overlay, step: AdviseStep, key: bytes, project: Project) -> No
         _end_exemptions(plan, step._replace(op=op), earlier)
     free_former(plan, step.target)
     holds = active(holds_of(project, step.op.id) + holds_of(changed, step.op.id))
-    sweep(plan, step.target, _covered(plan, step.target, holds))
+    sweep(plan, step.target, covered(plan, step.target, holds))
 
 
 def _end_exemptions(plan: Overlay, step: AdviseStep, earlier: list[Hold]) -> None:
@@ -296,14 +299,14 @@ def _end_exemptions(plan: Overlay, step: AdviseStep, earlier: list[Hold]) -> Non
     named = Hold(*owner, versions=op.versions, ranges=op.ranges)
     for key, leaf in holders(plan, step.target):
         if isinstance(leaf, Entry | Release) and any(it.owner == owner for it in leaf.holds):
-            covered = Target.of(leaf).is_reached_by
-            stays = (op.versions or op.ranges) and covered(named)
-            if not stays and any(map(covered, earlier)):
+            reaches = Target.of(leaf).is_reached_by
+            stays = (op.versions or op.ranges) and reaches(named)
+            if not stays and any(map(reaches, earlier)):
                 holds = tuple(it for it in leaf.holds if it.owner != owner)
                 plan.put(key, replace(leaf, holds=holds))
     unnamed = [
         entry
-        for _, entry in _covered(plan, step.target, earlier)
+        for _, entry in covered(plan, step.target, earlier)
         if not ((op.versions or op.ranges) and Target.of(entry).is_reached_by(named))
     ]
     _end_exemptions_of_copies(plan, unnamed, owner)
@@ -332,7 +335,7 @@ def _end_exemptions_of_copies(
                     plan.put(key, replace(leaf, holds=holds))
 
 
-def _covered(plan: Overlay, target: Target, holds: list[Hold]) -> Files:
+def covered(plan: Overlay, target: Target, holds: list[Hold]) -> Files:
     """The files that some holds cover, and any that would take long to tell from those.
 
     A project may have many advisories, each for a few of its files.

@@ -43,6 +43,7 @@ from keelmirror.authority.rules.steps import (
 )
 from keelmirror.authority.serving.deleting import save_deletions
 from keelmirror.authority.serving.image_copies import Identities
+from keelmirror.authority.serving.policy.keeper import PolicyKeeper
 from keelmirror.authority.serving.receipts import Backing, Copier
 from keelmirror.blobs.store import DiskTrouble
 from keelmirror.catalog.view import View
@@ -75,7 +76,7 @@ LOOK_BACK_BYTES = 32 << 20
 
 
 async def serve_write(
-    sequencer: Sequencer, copier: Copier, request: web.Request
+    sequencer: Sequencer, copier: Copier, keeper: PolicyKeeper, request: web.Request
 ) -> web.StreamResponse:
     grant = request[GRANT]
     if not {"publish", "revoke", "delete", "admin", "intake", "replica"} & set(grant.scopes):
@@ -101,7 +102,7 @@ async def serve_write(
     async def save(write: Write) -> Outcome:  # its time slice starts with its task
         if writes.Delete in map(type, write.ops):
             return await save_deletions(sequencer, write, grant, advanced.set, is_granted)
-        writing = Writing(sequencer, copier, advanced.set, is_granted, saved)
+        writing = Writing(sequencer, copier, advanced.set, is_granted, saved, keeper)
         return await writing.run(write, grant, burst=advanced)
 
     work = asyncio.gather(*map(save, burst))
@@ -135,7 +136,10 @@ def _once_a_turn(read: Callable[[], T]) -> Callable[[], T]:
 
 def _needs_trial(write: Write, grant: Grant) -> bool:
     """Not if no op can object, nor if it is saved whole or not at all."""
-    if all(isinstance(op, writes.Stop | writes.Advise | writes.Removal) for op in write.ops):
+    if all(
+        isinstance(op, writes.Stop | writes.Advise | writes.Assess | writes.Removal)
+        for op in write.ops
+    ):
         return any(isinstance(op, Stop) and (op.advised or not grant.stops_any) for op in write.ops)
     return not all(isinstance(op, writes.Publish) for op in write.ops)
 
@@ -169,7 +173,9 @@ class Writing:
         advanced: Callable[[], None],
         is_granted: Callable[[], bool],
         saved: Callable[[], DeltaPlan] | None = None,  # only for reading
+        keeper: PolicyKeeper | None = None,
     ) -> None:
+        self._keeper = keeper
         self._is_granted, self._saved = is_granted, saved or sequencer.plan
         self._sequencer, self._copier, self._advanced = sequencer, copier, advanced
         self._pace = TimeSlicer(advanced)
@@ -228,6 +234,8 @@ class Writing:
             while not job.index or not (job.finished or job.problem):
                 if adds and not await self._back(job, adds):
                     return await self._unchanged(Tally(job.tally.changed))
+                if adds and self._keeper:
+                    job.steps = await self._keeper.with_licenses(job.steps, self._pace)
                 if job.needs_reservation and not await self._reserve(job, write, stack):
                     return await self._unchanged(Tally(changed))
                 for latest in self._latest.values():
@@ -251,6 +259,8 @@ class Writing:
             self._note_awaiting(rule.awaiting(write.ops), write, job)
         if self._releases:
             await self._report_releases(self._sequencer.plan(), job.tally)
+        if adds and self._keeper:
+            job.index = await self._keeper.judge_waiting(self._sequencer, job.steps) or job.index
         return self._outcome(job, job.tally, [])
 
     def _note_awaiting(self, awaiting: list[int], write: Write, job: WriteJob) -> None:

@@ -1,15 +1,19 @@
 """Verdicts as refusals, which name the package, the cause and the next step."""
 
+from collections.abc import Iterable
+
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, Refusal
-from keelmirror.verify.leaves import State
-from keelmirror.verify.verdict import Verdict
+from keelmirror.errors import Cause, Refusal, Refused, inert
+from keelmirror.verify.leaves import Entry, State
+from keelmirror.verify.verdict import BY_POLICY, Verdict, warnings_of
 from keelmirror.wire.wants import MIN_AGE, NEXT_STEP, NOT_COMPARED, UNDECIDED
 
+_WAIVE = "ask for `keel waive TARGET --for SECONDS --reason TEXT`"
 _STEPS = {
     "revoked": "use another release; a revocation is permanent",
     "held": "use another release, or ask for `keel release` if a person holds it,"
     " and otherwise for `keel review --release`",
+    "policy": f"use another release, or {_WAIVE}",
     "stale": "try again, and check `keel status`",
     "unlisted": "check the name and the version, or publish it",
     "unavailable": "try again, and check `keel status`",
@@ -17,7 +21,30 @@ _STEPS = {
 
 
 def _refusal(target: Target, cause: Cause, state: str, reason: str, position: int) -> Refusal:
-    return Refusal(str(target.release), cause, state, reason, _STEPS[state], position)
+    refusal = Refusal(str(target.release), cause, state, reason, _STEPS[state], position)
+    return refusal._replace(next_step=_STEPS["policy"]) if is_policys(refusal) else refusal
+
+
+def is_policys(refusal: Refusal) -> bool:
+    """Whether only the policy objects. It refuses installs, and never what is installed."""
+    return refusal.state == "held" and refusal.reason.startswith(BY_POLICY)
+
+
+def way_out(refusal: Refusal, repair: str) -> str:
+    """The next step, if a command is known that takes the package out of a lockfile."""
+    if repair and is_policys(refusal):
+        return f"{repair}; or {_WAIVE}"
+    return repair or refusal.next_step
+
+
+def warning_lines(files: Iterable[Entry]) -> list[str]:
+    """For the allowed files that the policy will refuse once their grace has ended."""
+    said = {
+        (str(Target.of(it).release), why) for it in files if it.holds for why in warnings_of(it)
+    }
+    lines = [inert(f"keel: warning: {name}: {why}") for name, why in sorted(said)]
+    rest = len(lines) - Refused.SHOWN
+    return lines[: Refused.SHOWN] + [f"keel: and {rest:,} more warnings"] * (rest > 0)
 
 
 def refusal_of(target: Target, verdict: Verdict, position: int = -1) -> Refusal | None:

@@ -51,8 +51,9 @@ function reasons({ state: standing, stops, bundles, spellings, published_here: p
   const others = Object.entries(spellings).map(([target, said]) => make("p.subject", targetLink(target), " ", pill(said)));
   const spelled = others.length > 0 && [make("h3", "The catalog has it in another spelling"), others];
   if (!stops.length) return bundled || spelled || allClear("It has no revocation or hold.");
-  const heading = stops.some(isInForce) ? "Why it is stopped" : "Holds that no longer stop it";
-  const spared = publishedHere && stops.some((stop) => stop.source && stop.source !== "a person")
+  const isWarned = stops.some((stop) => stop.state === "warning");
+  const heading = stops.some(isInForce) ? "Why it is stopped" : isWarned ? "Why it will be refused" : "Holds that no longer stop it";
+  const spared = publishedHere && stops.some((stop) => stop.source && !["a person", "the policy"].includes(stop.source))
     && remark("Advisories and removals are about the public package of this name. They spare the files that are published here.");
   return [bundled, make("h3", heading), spared, paged("stops", stops, 10, (shown) => make("ul.list", shown.map(item))), spelled];
 }

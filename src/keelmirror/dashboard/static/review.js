@@ -9,7 +9,7 @@ import { may } from "./session.js";
 import { state } from "./state.js";
 
 const RENEW_SECONDS = 15;
-const SOURCES = { person: "people", advisory: "advisories", removal: "removals from upstream" };
+const SOURCES = { person: "people", advisory: "advisories", removal: "removals from upstream", policy: "the policy" };
 
 function holds({ counts, admitted, holds: listed }) {
   const total = Object.values(counts).reduce((sum, each) => sum + each);

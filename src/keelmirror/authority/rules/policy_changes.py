@@ -1,0 +1,94 @@
+"""The steps that change what the policy goes by, and the files that each makes it judge again."""
+
+import msgspec
+
+from keelmirror.authority.rules import policy as rules
+from keelmirror.authority.rules.marking import mark, sweep
+from keelmirror.authority.rules.overlay import Overlay
+from keelmirror.authority.rules.policy import Flaw
+from keelmirror.authority.rules.steps import JudgeStep, Objection, PolicyStep, WaiveStep
+from keelmirror.authority.rules.upstream import covered
+from keelmirror.ecosystems.targets import Target
+from keelmirror.verify.leaves import Setting, setting_key
+from keelmirror.wire.messages import decode, encode
+from keelmirror.wire.policy import APPLIED_SETTING, Applied, Policy, Waiver
+from keelmirror.wire.writes import ApplyPolicy, Assess
+
+PASS = "policy", "pass"
+
+
+class Pass(msgspec.Struct, frozen=True):
+    """One walk through the catalog, which the next leader takes up where it stands."""
+
+    began: int = 0  # the version
+    start: bytes | None = None  # the key to go on from, until it has ended
+    licenses: bool = False  # whether it has to read them
+    repaired: int = 0  # the last repair that it knows of, which may have merged other files in
+
+
+def pass_of(plan: Overlay) -> Pass:
+    saved = plan.setting(*PASS)
+    return decode(saved, Pass) if saved else Pass()
+
+
+def take(plan: Overlay, step: PolicyStep) -> None:
+    if isinstance(step, ApplyPolicy):
+        _apply(plan, step.policy)
+    elif isinstance(step, Assess):
+        _assess(plan, step)
+    elif isinstance(step, WaiveStep):
+        _waive(plan, step)
+    else:
+        _judge(plan, step)
+
+
+def applying(plan: Overlay, new: Policy) -> Applied:
+    old = rules.applied(plan)
+    is_alike = old.policy.deny_severity == new.deny_severity
+    return Applied(new, old.version if is_alike else plan.version)
+
+
+def _apply(plan: Overlay, new: Policy) -> None:
+    old, last = rules.applied(plan).policy, pass_of(plan)
+    if new != old:
+        is_reading = last.licenses and last.start is not None
+        licenses = is_reading or {*new.deny_licenses} != {*old.deny_licenses}
+        plan.put_setting(*PASS, encode(Pass(plan.version, b"", licenses, last.repaired)))
+        plan.policy = applying(plan, new)
+        setting = Setting(*APPLIED_SETTING, msgspec.json.encode(plan.policy))
+        plan.amend(setting_key(*APPLIED_SETTING), setting)
+
+
+def _judge(plan: Overlay, step: JudgeStep) -> None:
+    if entry := plan.find(step.key, step.entry):
+        plan.licenses.update(step.license)
+        mark(plan, step.key, entry)
+
+
+def _assess(plan: Overlay, op: Assess) -> None:
+    group = rules.flaws_group(project := Target(op.ecosystem, op.project))
+    old = [decode(saved, Flaw).said] if (saved := plan.setting(group, op.id)) else []
+    if op in old or (old and op.is_older_than(old[0])):
+        return
+    plan.put_setting(group, op.id, encode(Flaw(op, plan.version)))
+    plan.flaws.pop(project, None)
+    if rules.applied(plan).policy.deny_severity:
+        holds = [rules.scope(it) for it in (op, *old) if it.versions or it.ranges]
+        sweep(plan, project, covered(plan, project, holds))
+
+
+def _waive(plan: Overlay, step: WaiveStep) -> None:
+    op, target, expired = step
+    named = [Target.of(it) for _, it in plan.files_of(target)] if target.digest else [target]
+    if not (expired or (named and any(plan.some_files(target)))):
+        raise Objection("unlisted", str(target))
+    for each in named:
+        old = plan.setting(rules.WAIVERS, name := rules.waiver_name(each, each.prefix))
+        if expired and old and decode(old, Waiver).until > plan.now:
+            continue  # it has been renewed meanwhile
+        if op.seconds or old:
+            # An objection that shares its version was not known to whoever gave it.
+            waiver = Waiver(str(each), op.reason, step.until(plan.now), plan.version - 1)
+            plan.put_setting(rules.WAIVERS, name, encode(waiver) if op.seconds else b"")
+            plan.tally.leaves += 1
+            sweep(plan, each)

@@ -1,0 +1,1 @@
+"""The leader's work for the policy: reading licences, and judging files again."""

@@ -1,0 +1,57 @@
+"""A policy while leaders change, files are deleted, and a backup is restored."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.deleting.commands import delete
+from tests.support.authority import status
+from tests.support.cluster import eventually
+from tests.support.packages import npm_tarball
+
+AGPL = {"license": "AGPL-3.0-only"}
+RULES = 'deny-licenses = ["AGPL-3.0-only"]\n'
+
+
+def code(cluster, name):
+    return cluster.keel("fetch", f"pkg:npm/{name}@1.0.0", "--to", "out", code=None).returncode
+
+
+def test_the_next_leader_ends_the_walk_and_judges_what_comes(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=3, mirrors=1, workers=1)
+    names = [f"copyleft-{it}" for it in range(700)]  # more than one version takes
+    cluster.publish(
+        npm_tarball(tmp_path, "free"), *(npm_tarball(tmp_path, it, fields=AGPL) for it in names)
+    )
+    (policy := tmp_path / "policy.toml").write_text(RULES)
+    leader = cluster.leader()
+    version = status(cluster, leader)["version"]
+    with ThreadPoolExecutor() as pool:
+        applying = pool.submit(cluster.keel, "policy", "apply", policy, "--yes", timeout=120)
+        eventually(lambda: status(cluster, leader)["version"] > version)
+        cluster.kill(leader)
+        applying.result()
+    targets = [f"pkg:npm/{it}@1.0.0" for it in names]
+    refused = cluster.keel("fetch", "--json", "--to", "out", *targets, code=3).json["refusals"]
+    assert len(refused) == len(names)
+    cluster.publish(npm_tarball(tmp_path, "late", fields=AGPL))
+    assert (code(cluster, "late"), code(cluster, "free")) == (3, 0)
+
+
+def test_neither_a_deletion_nor_a_restore_takes_a_file_past_it(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=1, mirrors=1, workers=1)
+    config = "--config", cluster.deployment.node_file("authority-0")
+    cluster.publish(*(npm_tarball(tmp_path, it, fields=AGPL) for it in ("deleted", "kept")))
+    delete(cluster, "pkg:npm/deleted@1.0.0")
+    cluster.keel("backup", backup := tmp_path / "backup", *config)
+    (policy := tmp_path / "policy.toml").write_text(RULES)
+    cluster.keel("policy", "apply", policy, "--yes")
+    delete(cluster, "--undo", "pkg:npm/deleted@1.0.0", code=None)
+    assert (code(cluster, "deleted"), code(cluster, "kept")) == (3, 3)
+
+    cluster.wipe("authority-0")
+    cluster.keel("restore", backup, *config)
+    cluster.up()
+    eventually(lambda: "AGPL" in cluster.keel("policy", "show", code=None).stdout)
+    assert (code(cluster, "deleted"), code(cluster, "kept")) == (3, 3)
+    policy.write_text("")
+    cluster.keel("policy", "apply", policy, "--yes")
+    assert (code(cluster, "deleted"), code(cluster, "kept")) == (0, 0)
