@@ -92,7 +92,8 @@ def main(machines: int, mirrors: int, daily: int, lists: int, rounds: int) -> No
             times = []
             for _ in range(rounds):
                 began = time.monotonic()
-                result = cluster.keel("who", "--installed", "--json", target, code=None)
+                words = "who", "--installed", "--json", "--timeout=600", target
+                result = cluster.keel(*words, code=None, timeout=700)
                 times.append(time.monotonic() - began)
                 if (said := result.json).get("machines") != expected or not said["complete"]:
                     raise KeelError(f"{name}: {said.get('machines')} machines, {said.get('gaps')}")

@@ -253,3 +253,23 @@ def test_after_a_stop_it_lists_only_what_a_lagging_mirror_has_let_through(make_c
     assert 0 < row["seconds_after"] < ended - began
     text = cluster.keel("who", "--installed", "--after-stop", target).stdout
     assert "1 machine installed it after its stop" in text
+
+
+def test_an_install_into_another_tree_does_not_make_it_gone(shared_cluster, tmp_path):
+    cluster, target = shared_cluster, "pkg:npm/stays@1.0.0"
+    bad, good = (npm_tarball(tmp_path / "out", "stays", it) for it in ("1.0.0", "1.0.1"))
+    cluster.publish(bad, good)
+    steps = {
+        "inner": [["ci"], ["install", "--prefix", "other", "stays@1.0.1"]],
+        "global": [["install", "-g", "--prefix", tmp_path / "g", "stays@1.0.0"], ["ci"]],
+        "same": [["ci"], ["install", "stays@1.0.1"]],
+    }
+    for name, commands in steps.items():
+        folder = lock(tmp_path / name, good if name == "global" else bad)
+        for words in commands:
+            place = {"cwd": folder, "home": tmp_path / "home", "env": {"KEEL_MACHINE": "pc"}}
+            cluster.keel("run", "--", "npm", *words, "--no-audit", **place)
+    await_places(cluster, {("pc", it) for it in steps}, "pkg:npm/stays@1.0.1")
+    rows = answer(cluster, target)["installs"]
+    gone = {it["folder"].rpartition("/")[2]: bool(it["gone"]) for it in rows}
+    assert gone == {it: it == "same" for it in steps}

@@ -1,7 +1,9 @@
 """`keel install --sbom`, judged by CycloneDX's own schema."""
 
 import json
+import sys
 from hashlib import sha256
+from pathlib import Path
 
 import pytest
 from cyclonedx.schema import SchemaVersion
@@ -103,3 +105,17 @@ def test_it_has_wheels_and_what_was_built(trial):
     }
     assert needs["laid@1.0"] == {"built@1.0"}
     assert needs["project"] == {"laid@1.0", "old@1.0", "other@1.0"}
+
+
+def test_it_has_nothing_of_the_environment_that_pip_runs_from(trial):
+    wheel(trial.dist, trial.name, "1.0")
+    trial.publish(trial.dist)
+    (trial.project / "requirements.txt").write_text(f"{trial.name}==1.0")
+    trial.plain("uv", "venv", "--offline")
+    env = {
+        "PIP_INDEX_URL": "https://pypi.example.invalid/simple",
+        "PATH": f"{Path(sys.executable).parent}:{trial.env['PATH']}",
+    }
+    said = trial.keel("install", "-r", "requirements.txt", "--sbom", "bom.json", "--json", env=env)
+    assert "--python" in json.loads(said.stdout.splitlines()[-1])["commands"][0]["argv"]
+    assert [*read(trial.project / "bom.json")[0]] == [f"{trial.name}@1.0"]

@@ -78,7 +78,7 @@ def _left_by_commands(
     """Where an installer makes no tree that can be found, as with Cargo and Go, what it locks."""
     if not report["commands"]:
         return
-    from keelmirror.run.installers import TOOLCHAINS
+    from keelmirror.run.installers import TOOLCHAINS, installer_named
     from keelmirror.toolchains.installers.installer import Invocation
     from keelmirror.toolchains.search import search
 
@@ -93,7 +93,12 @@ def _left_by_commands(
             program = Path(shutil.which(argv[0]) or argv[0])
             word = "pip" if argv[1:3] == ["-m", "pip"] else program.name
             call = Invocation(word, program, argv[1:], Path(cwd), os.environ | env)
-            holdings += TOOLCHAINS[name].arrivals(call, lambda _: 0)
+            installer = installer_named(word) if name == "pypi" else None
+            made = [it for it in installer.destinations(call) if it.is_whole] if installer else []
+            toolchain = TOOLCHAINS[name]  # which also guesses at environments, if none is named
+            holdings += (
+                toolchain.installed_in(made, 0) if made else toolchain.arrivals(call, lambda _: 0)
+            )
         yield from ((name, it) for it in holdings or search(lockfiles[:1]).holdings)
 
 

@@ -68,10 +68,13 @@ def reports_of(
     env: Mapping[str, str],
     began: float,
     installed: Sequence[Package] = (),
-    whole: Iterable[str] = (),
+    whole: Iterable[tuple[str, Path]] = (),
     refused: Iterable[str] = (),
 ) -> list[Report]:
-    """`began` is by the wall clock, of which only the time that has passed since is believed."""
+    """`began` is by the wall clock, of which only the time that has passed since is believed.
+
+    `whole` has the trees that have nothing but what is `installed`, each with its ecosystem.
+    """
     now = link.trusted.now() or link.clock.wall()
     when = max(now - max(link.clock.wall() - int(began * 1000), 0), 0)
     place = _text(link.machine), _text(folder), _text(job_of(env)), when
@@ -79,9 +82,16 @@ def reports_of(
     for name in refused:
         with suppress(UsageError):  # a local archive may state any name
             stopped.append(package_of(parse_target(name)))
-    kinds = " ".join(sorted({*whole})) if len(installed) <= MAX_PACKAGES else ""
+    kinds = _tags(whole) if len(installed) <= MAX_PACKAGES else ""
     reports = [Report(*place, False, kinds, it) for it in _packed(installed, or_empty=bool(kinds))]
     return reports + [Report(*place, True, "", it) for it in _packed(stopped)]
+
+
+def _tags(trees: Iterable[tuple[str, Path]]) -> str:
+    paths = dict[str, bytes]()
+    for kind, path in sorted({(kind, os.path.realpath(bytes(it))) for kind, it in trees}):
+        paths[kind] = paths.get(kind, b"") + path + b"\0"
+    return " ".join(f"{kind}:{sha256(it).hexdigest()[:10]}" for kind, it in paths.items())
 
 
 def _packed(packages: Sequence[Package], *, or_empty: bool = False) -> Iterable[bytes]:

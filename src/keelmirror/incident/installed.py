@@ -92,6 +92,7 @@ class _Place:
     first: int
     packages: set[str] = field(default_factory=set)
     wanted: set[int] = field(default_factory=set)
+    wholes: set[str] = field(default_factory=set)
 
 
 async def find_installs(
@@ -201,7 +202,7 @@ class _Mirrors:
     async def latest(
         self, answers: Mapping[Peer, InstallMatches], places: Sequence[_Place]
     ) -> dict[int, dict[str, int]]:
-        """When the last whole install of each ecosystem began in each place, as far as is known.
+        """When the last whole install of each tree began in each place, as far as is known.
 
         Only records count that a mirror has searched, so one that is later than a match lacked it.
         """
@@ -212,8 +213,8 @@ class _Mirrors:
             query = LatestQuery(asked, answers[peer].upto)
             said = await self._call(peer, installs.LATEST, query, LatestInstalls)
             for place, whole, began in said.installs:
-                for ecosystem in whole.split():
-                    found[place][ecosystem] = max(began, found[place].get(ecosystem, 0))
+                for tree in whole.split():
+                    found[place][tree] = max(began, found[place].get(tree, 0))
 
         whole = [peer for peer, it in answers.items() if len(it.matches) < MAX_MATCHES]
         await _of_each(whole if asked else [], ask)
@@ -291,6 +292,7 @@ def _merged(answers: Mapping[Peer, InstallMatches], each: bool) -> list[_Place]:
             if not (place := places.get(key)):
                 place = places[key] = _Place(it, it.first)
             place.first = min(place.first, it.first)
+            place.wholes |= it.wholes
             place.latest = it if it.last > place.latest.last else place.latest
             for name, wanted in map(answer.found.__getitem__, it.found):
                 place.packages.add(name)
@@ -306,10 +308,13 @@ def _row(place: _Place) -> Row:
 
 
 def _gone(place: _Place, later: Mapping[int, Mapping[str, int]]) -> str | None:
-    """When later installs in its folder had none of its packages."""
+    """When later installs into the same trees had none of its packages."""
     ecosystems = {it.removeprefix("pkg:").partition("/")[0] for it in place.packages}
-    times = [later.get(place.latest.place, {}).get(it, 0) for it in ecosystems]
-    return utc(max(times) / 1000) if min(times) > place.latest.last else None
+    times, latest = list[int](), later.get(place.latest.place, {})
+    for whole in place.wholes:
+        trees = {it.partition(":")[0]: it for it in whole.split()}
+        times += (latest.get(trees.get(it, ""), 0) for it in ecosystems)
+    return utc(max(times) / 1000) if min(times, default=0) > place.latest.last else None
 
 
 def _dates(stops: Sequence[StoppedTime], answers: Mapping[Peer, InstallMatches]) -> dict[int, int]:

@@ -34,8 +34,8 @@ def reports_on(
     about = client.link, request.folder, request.env, _began(options)
     if isinstance(outcome, Refused):
         return reports_of(*about, refused=stopped_among(outcome.refusals))
-    own = (it.layout for it in outcome.trees if it.layout.root.is_relative_to(request.folder))
-    return reports_of(*about, packages_of(outcome), (it.ecosystem for it in own))
+    trees = ((it.layout.ecosystem, it.layout.root) for it in outcome.trees)
+    return reports_of(*about, packages_of(outcome), trees)
 
 
 def _began(options: Mapping[str, Any]) -> float:

@@ -38,7 +38,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
     job: Text
     began: Time  # by the signed time
     is_refusal: bool  # then its packages are those that it was refused
-    whole: Text  # the ecosystems, with spaces between, of which the folder has no other packages
+    whole: Text  # the trees that have no other packages: `ECOSYSTEM:HASH`, with spaces between
     packages: Annotated[bytes, msgspec.Meta(max_length=MAX_LIST)]  # empty if the list is lost
 
 
@@ -85,6 +85,7 @@ class InstallMatch(msgspec.Struct, array_like=True, gc=False):
     first: Time
     last: Time
     found: list[Index]  # in `InstallMatches.found`. None, for installs whose lists are lost
+    wholes: set[str]  # each `Report.whole` among them
 
 
 class InstallMatches(msgspec.Struct):

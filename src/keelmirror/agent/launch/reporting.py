@@ -76,9 +76,9 @@ class RunReporter:
 
     def _read(
         self, served: Sequence[Entry], refused: set[str], has_ended: bool
-    ) -> tuple[set[Package], list[str]]:
-        """Its packages, and the ecosystems of which its folder has no others."""
-        report, installer = self._report, self._command.installer
+    ) -> tuple[set[Package], list[tuple[str, Path]]]:
+        """Its packages, and the trees that have no others."""
+        report = self._report
         report.judged += self._installed_among_met() if has_ended else ()
         pins = {pin for it in [*report.judged] for pin in it} - report.stopped
         pins.update(self._without_tree() if has_ended else ())
@@ -89,8 +89,8 @@ class RunReporter:
         unwanted = {package_of(it.release)[0] for it in pins if str(it.release) in stopped}
         found = {it for it in found if it[1] or it[0] not in exact}
         found = {it for it in found if it[0] not in unwanted} if stopped else found
-        is_whole = has_ended and not (refused or report.stopped) and self._fills_its_folder()
-        return found, [installer.ecosystem] if is_whole and installer else []
+        is_whole = has_ended and not (refused or report.stopped)
+        return found, self._whole_trees() if is_whole else []
 
     def _installed_among_met(self) -> Iterator[Collection[Pin]]:
         """What lies in its installs' trees, or has come since it began."""
@@ -112,16 +112,14 @@ class RunReporter:
             locked += (Pin(it.release) for it in plan.hashed if _is_code(it))
             yield from (it for it in locked if it.release and it.release.ecosystem not in INSTALLED)
 
-    def _fills_its_folder(self) -> bool:
-        """Whether it has made a whole tree there, all of which has been judged."""
-        installer, call = self._command.installer, self._command.call
-        if not (installer and call and self._command.installs and self._report.judged):
-            return False
-        with suppress(*READ_ERRORS):
-            trees = [it.folder for it in installer.destinations(call) if it.is_whole]
-            is_here = bool(trees) and all(it.is_relative_to(self._folder) for it in trees)
-            return is_here and self._report.code == 0
-        return False
+    def _whole_trees(self) -> list[tuple[str, Path]]:
+        """Those that it has made, and all of which has been judged."""
+        installer, call, report = self._command.installer, self._command.call, self._report
+        if installer and call and self._command.installs and report.judged and report.code == 0:
+            with suppress(*READ_ERRORS):
+                made = installer.destinations(call)
+                return [(installer.ecosystem, it.folder) for it in made if it.is_whole]
+        return []
 
 
 def _digests(pin: Pin) -> Sequence[bytes]:

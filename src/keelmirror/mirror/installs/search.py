@@ -153,8 +153,9 @@ def _add_matches(
     criteria, each = question.criteria, question.each
     since = max(question.since, min((it.start for it in criteria), default=FOR_GOOD))
     rows = db.execute(
-        """SELECT list, place, token, is_refusal, machine, folder, address, job, began FROM installs
-        WHERE began >= ? AND list IN (SELECT value FROM json_each(?)) ORDER BY id DESC""",
+        """SELECT list, place, token, is_refusal, machine, folder, address, job, began, whole
+        FROM installs WHERE began >= ? AND list IN (SELECT value FROM json_each(?))
+        ORDER BY id DESC""",
         (since, msgspec.json.encode([*lists]).decode()),
     )
 
@@ -164,20 +165,21 @@ def _add_matches(
         )
 
     matches, has_room = dict[object, tuple[InstallMatch, set[frozenset[int]]]](), True
-    for name, place, token, is_refusal, machine, folder, address, job, began in rows:
+    for name, place, token, is_refusal, machine, folder, address, job, began, whole in rows:
         found = lists[name]
         if each and found and not (found := frozenset(it for it in found if is_in_time(it, began))):
             continue
         if known := matches.get(key := (place, token, is_refusal, not found, each and began)):
             match = known[0]
             known[1].add(found)
+            match.wholes.add(whole)
             if began < match.first:
                 match.first = began
             elif began > match.last:
                 match.address, match.job, match.last = address, job, began
         elif has_room := len(matches) < MAX_MATCHES:
             about = place, token, bool(is_refusal), machine, folder, address, job
-            matches[key] = InstallMatch(*about, began, began, []), {found}
+            matches[key] = InstallMatch(*about, began, began, [], {whole}), {found}
         else:
             break
     for match, parts in matches.values():

@@ -201,7 +201,9 @@ class _Table:
         if len(cells) > 1 and sum(bool(it.strip()) for it in cells) == 1:
             result = []  # as a spreadsheet saves a title
         if any(type(it) is list and it for it in (result, _attempt(self._targets, cells))):
-            raise KeelError("it is above the header, and may be a title or a target")
+            raise KeelError(
+                "it is above the header, and may be a title or a target: start a title with #"
+            )
         return []
 
     def rows(self, lines: list[str], header: int) -> Iterator[_Line]:
