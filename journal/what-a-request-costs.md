@@ -111,6 +111,8 @@ With imports of 350 ms, a Python agent cannot deliver the last file before about
 
 ## What stands in the way
 
+Real projects [had other causes](what-an-installer-waits-for.md).
+
 - **The agent's imports**, 200 ms and then 140 for aiohttp. The first files cannot leave before both.
 - **One thread.** While it downloads uv's 257 MB, a new connection waits up to 300 ms for its turns of the loop. A second process or a native thread could download beside the imports, for about 0.4 s.
 - **Cargo** uses two connections without HTTP/2, so its 600 requests come nearly one at a time. It then unpacks for 1.1 s, as it does from nginx. Below the gate each crate costs two questions, of 2 and 2.7 ms.
