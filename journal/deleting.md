@@ -52,3 +52,11 @@ Dates are whole seconds, and a script publishes several versions in one, so the 
 `tests/deleting/test_model.py` compares with a twin catalog that gets every write but the deletions, so it needs no model of stops. 500 further seeds passed. Each of nine rules was then taken out in turn. Eight failed
 the model at once. The ninth, that a layer waits for a later deletion in another history, needed a test of its own.
 One assertion was wrong: a layer that both histories store can rightly go in their merge, if each has deleted the other's last image.
+
+## What an independent tester found
+
+`keel prune` destroyed the only copy of a file whose bytes upstream had replaced under the same name. "What upstream no longer has" had been read from the holds for removals,
+and a changed file gets an alert and no hold. Now upstream is asked about every copy that would go, as it already was for images, and only a yes lets it go. That also ends the dependence on when intake last looked.
+A change that intake sees during the week admits the kept bytes again.
+
+A signature that is tied to its image only by a tag was spared for ever, and took one of the places of `--keep`. It takes none now, and goes at the prune after its image's.

@@ -53,6 +53,18 @@ def test_a_snapshot_means_its_builds_and_falls_back_to_the_last_that_stays(clust
     assert result["deleted"] == [f"pkg:maven/{GROUP}/snap@{builds[0]}"]
 
 
+def test_a_maven_copy_is_pruned_only_while_its_upstream_has_the_same_bytes(make_cluster, tmp_path):
+    with Repository(tmp_path).served() as central:
+        cluster = make_cluster(mirrors=1, upstream=f"maven={central.url}")
+        agent = RunningAgent(cluster)
+        for version in "1", "2":
+            central.add("copied", version)
+            assert agent.get(f"{MAVEN}/copied/{version}/copied-{version}.jar").status == 200
+        central.add("copied", "2", files={"other.txt": "code"})
+        assert prune(cluster, "maven", 0)["deleted"] == [f"pkg:maven/{GROUP}/copied@1"]
+        assert agent.get(f"{MAVEN}/copied/1/copied-1.jar").status == 200
+
+
 def test_it_is_still_recognised_at_another_repositorys_address(shared_cluster, tmp_path):
     agent = RunningAgent(shared_cluster)
     agent.publish(Repository(tmp_path / "ours").add("known", "1"))

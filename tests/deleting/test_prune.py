@@ -76,6 +76,38 @@ def test_what_upstream_no_longer_has_stays_even_if_that_is_seen_later(site, upst
     assert site.keel("list", "pypi/shr", "--json").json["projects"][0]["versions"] == 2
 
 
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_so_does_what_upstream_has_replaced_with_other_bytes(site, upstream, when):
+    def change():
+        upstream.add_python(name, files={"evil.py": ""})
+
+    name = f"replaced{when}"
+    first = upstream.files[f"/files/{upstream.add_python(name)['filename']}"]
+    fetch(site, target := f"pkg:pypi/{name}@1.0")
+    if when == "before":
+        change()
+    assert prune(site, f"pypi/{name}", 0)["deleted"] == [target] * (when == "after")
+    change()
+
+    def is_back():
+        RunningAgent(site).request("GET", f"/pypi/simple/{name}/")
+        return site.keel("list", f"pypi/{name}", "--json").json["projects"]
+
+    eventually(is_back, 200)
+    fetch(site, target, home=name)
+    assert (site.base / "out" / f"{name}-1.0-py3-none-any.whl").read_bytes() == first
+
+
+def test_a_signatures_tag_takes_no_place_and_outlasts_its_image_by_one_prune(site):
+    signer = issue_token(site, "signer", "--scope", "publish")
+    repository, pairs = Repository(RunningAgent(site), "signed/app", signer), []
+    for _ in range(3):
+        signed = repository.push(image())
+        pairs.append((signed, repository.push(image(), signed.digest.replace(":", "-") + ".sig")))
+    for gone in ([pairs[0][0]], [pairs[0][1]], []):
+        assert prune(site, "oci/signed/", 2)["deleted"] == [f"{repository}@{it!r}" for it in gone]
+
+
 @pytest.mark.option("prune --older-than")
 def test_what_is_young_or_was_served_stays_and_a_lacking_record_refuses(cluster):
     publish_long_ago(cluster, [upload("aged", it) for it in "1234"])
@@ -138,8 +170,8 @@ def test_images_go_with_what_no_kept_one_uses(site):
 
     with freeing_at_once(site):
         delete(site, f"{repository}@{old.digest}", f"{repository}@stable")
-        eventually(lambda: not site.keel("list", "oci", "--json").json["deleted_bytes"])
+        eventually(lambda: not site.keel("list", "oci/acme/", "--json").json["deleted_bytes"])
     assert repository.get("tags/list").json["tags"] == ["latest"]
-    (listed,) = site.keel("list", "oci", "--json").json["projects"]
+    (listed,) = site.keel("list", "oci/acme/", "--json").json["projects"]
     assert listed["bytes"] == sum(len(it.data) for it in newest.everything)
     assert repository.has_whole(repository.push(old, "again"))

@@ -136,12 +136,13 @@ def _refuse_problems(choices: list[Choice], done: str) -> None:
 
 
 def _lines(verb: str, result: Result, undo: bool) -> list[str]:
-    files, size = sum(it.files for it in result.taken), sum(it.size for it in result.taken)
+    size = sum(it.size for it in result.taken)
+    part = "files of " * any("?" in it.target for it in result.taken)
     versions = len({it.target.partition("?")[0] for it in result.taken})
     lines = [f"{verb} nothing."]
     if result.taken:
-        lines = [f"{verb} {count(files, 'file')} of {count(versions, 'version')}:"]
-        lines += _some([it.target for it in result.taken])
+        lines = [f"{verb} {part}{count(versions, 'version')}:"]
+        lines += _some(sorted(it.target for it in result.taken))
     if result.taken and not undo:
         when = _duration(result.keeping_seconds)
         lines.append(f"{count(size, 'byte')} that nothing else needs are freed after {when}.")

@@ -4,6 +4,7 @@ import asyncio
 import time
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import groupby
 
 import msgspec
 from msgspec.structs import replace
@@ -11,10 +12,11 @@ from msgspec.structs import replace
 from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig, Peer, home_path
-from keelmirror.ecosystems.oci import OCI
+from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, Forbidden, KeelError, Refusal, Refused, UsageError
 from keelmirror.incident.queries import current_mirrors, furthest
 from keelmirror.incident.space import read_parts, why_not
+from keelmirror.node.lanes import each
 from keelmirror.trust.tokens import auditing_token
 from keelmirror.wire.calls import NODE_FAILURES, HttpError
 from keelmirror.wire.deleting import (
@@ -31,6 +33,7 @@ from keelmirror.wire.queries import MAX_PRESENT, PRESENT, UpstreamQuery
 from keelmirror.wire.writes import MAX_OPS, Delete
 
 RETRY_SECONDS = 0.5
+QUERIES_AT_ONCE = 4
 FINAL = 400, 404, 413
 
 
@@ -57,7 +60,7 @@ class Deletions:
         choices = await self._choose(self.ask)
         hints = list({hint for it in choices for hint in it.hints})
         served = await self._served(hints) if hints else []
-        unsure = [it.target for it in choices if it.unsure]
+        unsure = [*{it.target.partition("?")[0]: None for it in choices if it.unsure}]
         spared = await self._not_upstream(unsure) if unsure else {}
         if not (served or spared):
             return choices
@@ -65,17 +68,25 @@ class Deletions:
         asked = {it.target for it in choices if it.fate == "taken"}  # more may be due by now
         return [it for it in again if it.target in asked or it.fate != "taken"]
 
-    async def _not_upstream(self, images: list[str]) -> dict[str, str]:
+    async def _not_upstream(self, copies: list[str]) -> dict[str, str]:
         """Those that their upstreams are not known to have, each with why."""
-        spared = dict.fromkeys(images, "upstream could not be asked whether it still has it")
+        spared = dict.fromkeys(copies, "upstream could not be asked whether it still has it")
+        queries = [  # of one project each, so that one that fails spares no other
+            UpstreamQuery(project.ecosystem, PRESENT, names[at : at + MAX_PRESENT])
+            for project, group in groupby(copies, lambda it: parse_target(it).whole)
+            for names in [list(group)]
+            for at in range(0, len(names), MAX_PRESENT)
+        ]
+
+        async def ask(query: UpstreamQuery) -> None:
+            with suppress(Refused):
+                if said := await client.queries.ask(query):
+                    spared.update(dict.fromkeys(query.subjects, "upstream no longer has it"))
+                    for name in msgspec.json.decode(said, type=list[str]):
+                        spared.pop(name, None)
+
         async with Client(self.config, home_path(), timeout=self.timeout) as client:
-            for at in range(0, len(images), MAX_PRESENT):
-                query = UpstreamQuery(OCI.name, PRESENT, images[at : at + MAX_PRESENT])
-                with suppress(Refused):
-                    if said := await client.queries.ask(query):
-                        spared |= dict.fromkeys(query.subjects, "upstream no longer has it")
-                        for image in msgspec.json.decode(said, type=list[str]):
-                            spared.pop(image, None)
+            await each(queries, ask, QUERIES_AT_ONCE)
         return spared
 
     async def _choose(self, ask: Choose) -> list[Choice]:

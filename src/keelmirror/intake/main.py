@@ -173,7 +173,7 @@ class Intake:
         server = self._server = Server(catalog_writer, "intake", lambda: self._serving)
         server.describe = self._describe
         server.route("POST", WANT, "node", self._want)
-        queries = QueryServer(self._registries, self._images, self._notary)
+        queries = QueryServer(self._reconciler, self._registries, self._images, self._notary)
         server.route("POST", QUERY, "node", queries.serve)
         catalog = server.while_allowed(partial(serve_catalog, catalog_writer))
         server.route("POST", CATALOG, "node", catalog, always=True)

@@ -13,14 +13,18 @@ from keelmirror.ecosystems.upstream import MALFORMED
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.intake.images import ImageAdmitter
 from keelmirror.intake.notary import Notary
+from keelmirror.intake.reconcile import Reconciler
+from keelmirror.intake.replaceable import replaceable
 from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.web import Absent, NotFound, Trouble
 from keelmirror.node.server import read_message, reply
 from keelmirror.wire.queries import (
     ASKED_RELEASES,
     KNOWN_RELEASES,
+    MAX_PRESENT,
     MAX_QUERY,
     MAX_REPLY,
+    PRESENT,
     QUERY_SECONDS,
     UpstreamQuery,
     UpstreamReply,
@@ -32,7 +36,10 @@ MAX_PROJECTS = 100  # whose releases one query asks for
 
 
 class QueryServer:
-    def __init__(self, registries: Registries, images: ImageAdmitter, notary: Notary) -> None:
+    def __init__(
+        self, reconciler: Reconciler, registries: Registries, images: ImageAdmitter, notary: Notary
+    ) -> None:
+        self._reconciler = reconciler
         self._registries, self._images, self._notary = registries, images, notary
         self._turns, self._waiting = asyncio.Semaphore(AT_ONCE), 0
 
@@ -63,6 +70,9 @@ class QueryServer:
                 subjects += [it for it in [parse_target(text)] if it.ecosystem in wanted]
         if ecosystem(query.ecosystem).by_digest:
             return await self._images.answer(query.kind, subjects)
+        if query.kind == PRESENT:
+            present = await replaceable(self._reconciler, self._registries, subjects[:MAX_PRESENT])
+            return msgspec.json.encode([*map(str, present)])
         if query.kind in (KNOWN_RELEASES, ASKED_RELEASES):
             ask = query.kind == ASKED_RELEASES
             asking = (

@@ -137,6 +137,7 @@ class Reconciler:
                 old = known.entries.get(remote.filename)
                 if old and remote.contradicts(old):
                     self.note_changed(remote, old)
+                    ops += unpruning(old, source)
                 if self.barred(remote):
                     if old and not old.was_admitted:  # listed before the minimum age was set
                         ops.append(_dropped(old, source))
@@ -201,6 +202,12 @@ def dropping(known: KnownProject) -> list[AnyOp]:
     seen = (entry for entry in known.entries.values() if not entry.was_admitted)
     source = known.project.source if known.project else ""
     return [_dropped(it, source) for it in seen]
+
+
+def unpruning(changed: Entry, source: str) -> list[AnyOp]:
+    """A pruned copy comes back while it can, once upstream has other bytes under its name."""
+    is_pruned = changed.is_kept and changed.deletion and changed.deletion.pruned
+    return [Take(changed.restored, source)] if is_pruned else []
 
 
 def _dropped(entry: Entry, source: str) -> Take:

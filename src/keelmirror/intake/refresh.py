@@ -12,7 +12,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.errors import KeelError
 from keelmirror.intake.foreign_files import ForeignFiles
-from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id
+from keelmirror.intake.reconcile import KnownProject, Reconciler, dropping, release_id, unpruning
 from keelmirror.intake.removals import Returns, missing_from, removed_in
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.upstreams import Followed
@@ -175,6 +175,7 @@ class Refresher:
         for remote in page.changed:
             if old := known.entries.get(remote.filename):
                 reconciler.note_changed(remote, old)
+                await self._saver.save(unpruning(old, source))
         # By themselves and first, since a listing can be refused.
         lacking = frozenset(missing_from(known, page))
         held = await self._saver.save(await self._removals(project, page, lacking, suspicion))

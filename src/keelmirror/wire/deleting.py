@@ -55,7 +55,7 @@ class Choice(Packed, frozen=True):
     size: int = 0  # of the bytes that nothing else needs, where each counts for one choice
     hints: list[bytes] = []  # as in `Choose.served`, of its files
     tagged: tuple[bytes, ...] = ()  # as in `writes.Delete`
-    unsure: bool = False  # whether upstream still has it, which intake does not follow for images
+    unsure: bool = False  # it is an upstream's, which has to be asked whether it still has it
 
 
 class Served(msgspec.Struct, frozen=True):

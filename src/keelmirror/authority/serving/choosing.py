@@ -3,6 +3,7 @@
 The leader looks again as it saves, for what may have changed since: see `rules.deleting`.
 """
 
+import re
 import sys
 import time
 from collections import defaultdict
@@ -59,6 +60,19 @@ class _Project(ProjectVersions):
                 found[version_of(variant)].add(name)
         return found
 
+    @cached_property
+    def tagged_signatures(self) -> dict[str, str]:
+        """Manifests whose only tags say which other one they are about, each with that one."""
+        found, others = {}, set()
+        for tag, version in self.all.items() if is_linked(self.project) else ():
+            about = re.fullmatch(r"sha256-([0-9a-f]{64})(\.\w+)?", tag)
+            subject = self.all.get(f"sha256:{about[1]}") if about else None
+            if subject and subject.files and version.links.points_to in self.all:
+                found[version.links.points_to] = subject.files[0].version
+            else:
+                others.add(version.links.points_to)
+        return {name: it for name, it in found.items() if name not in others}
+
     def closure(self, name: str) -> list[str]:
         """With all the stored manifests that belong to it."""
         found = [name]
@@ -85,6 +99,7 @@ class Chooser:
             for project in projects_below(self._view, self._ask.prefix):
                 yield from read_versions(self._view, found := _Project(project))
                 yield from self._pruned(found)
+                self._take(found, [*self._left_behind(found)])
         yield from self._sized()
 
     def _choice(self, target: Target, fate: Any, why: str = "") -> Choice:
@@ -161,7 +176,8 @@ class Chooser:
     # By count and age
 
     def _pruned(self, found: _Project) -> Rows:
-        names, keep, taken = found.outermost(), self._ask.keep, list[_Taken]()
+        names = [it for it in found.outermost() if it not in found.tagged_signatures]
+        keep, taken = self._ask.keep, list[_Taken]()
         if len(names) <= keep:
             return
         dates = {name: max(it.published for it in found.all[name].stored) for name in names}
@@ -179,15 +195,26 @@ class Chooser:
             last = [at for at, it in enumerate(tied) if it in usable][count - 1]
             kept = {*tied[: last + 1]}
             names = [it for it in names if it not in kept]
-        unsure = found.leaf.upstream and is_linked(found.project)
         latest = time.time() - self._ask.older_than if self._ask.older_than else float("inf")
         for name in sorted((it for it in names if dates[it] < latest), key=dates.__getitem__):
             if why := self._why_spared(found, name):
                 yield self._choice(found.named(name), "spared", why)
             else:
                 yield None
-                taken.append(_Taken(found.named(name), found.all[name].stored, unsure=unsure))
+                files = found.all[name].stored
+                unsure = found.leaf.upstream and not all(it.is_own for it in files)
+                taken.append(_Taken(found.named(name), files, unsure=unsure))
         self._take(found, taken)
+
+    def _left_behind(self, found: _Project) -> Iterator[_Taken]:
+        """Signatures that only a tag ties to a deleted image. They go at the prune after its own,
+        since the leader may yet spare an image that was chosen.
+        """
+        for name, subject in found.tagged_signatures.items():
+            is_due = all(it.deletion for it in found.all[subject].files)
+            files = found.all[name].stored
+            if is_due and files and str(found.named(name)) not in self._ask.spared:
+                yield _Taken(found.named(name), files, unsure=found.leaf.upstream)
 
     def _read_log(self, prefixes: set[bytes], date: int) -> Iterator[None]:
         """Dates are whole seconds, so the log says which of these was published last."""
@@ -235,7 +262,9 @@ class Chooser:
         for each in taken:
             files = found.all[found.identity(each.target.version or "")].files
             if len(files) > MAX_DELETED and not each.target.filename:
-                self._taken += (_Taken(Target.of(it), [it]) for it in each.files)
+                self._taken += (
+                    _Taken(Target.of(it), [it], unsure=each.unsure) for it in each.files
+                )
             else:
                 self._taken.append(each)
 
