@@ -42,4 +42,6 @@ At first only the search left out the waits for a core, and not the call that wa
 ## What it does not cover
 
 - An agent that is late by its own work, and not for want of a core, still runs into its timeout. That is what takes work off it.
+- Slots are not given out in the order of arrival: one who has waited long looks less often. [In the whole fleet](where-the-time-goes.md#raising-the-load-a-third-time) no install failed at eight times the load, but some waited 90 s.
+  A queue would need a file or a process that all users share.
 - What a hypervisor withholds is no wait for a core. It shows only as a late timer, which holds hedges back for up to a second.

@@ -121,6 +121,32 @@ The steps were compared at a quarter of that size, with 30 mirrors. "Elsewhere" 
 The best region is the same for everyone, so it fills next, and its own machines suffer. A guest stays for a second and takes little of the link, so counted guests made an idle region look full.
 With a random region, none gets more than a fifth of the crowd, and a far one is worth it only once the wait at home is long. That is what makes the spill gradual.
 
+## On an idle machine again
+
+One run each, on 32 cores with seed 71. The cases of 25 s ran for 14.
+
+| ms | 2787d8f7 | 312b98a0 | Goal |
+|---|---|---|---|
+| `calm`, p99 | 111 | 93 | 100 |
+| `flapping`, p99. Its faults were up to 1.3 s late | 196 | 122 | 200 |
+| `dead-connection`, the slowest | 658 | not run | 1,500 |
+| `region-slow`, p99, with a saturated harness | not run | 1,703 | 1,500: missed |
+
+## A pause within the proof
+
+On an idle machine `region-slow` took 1,703 ms at p99, against the simulator's 1,431. Its traces showed two waits of 250 ms, on the first mirror and on its neighbour, both within the proof.
+That grace is for a miss or a queue, and neither explains a pause there on a mirror that has room. It is now 100 ms, if the mirror is not busy and answers under eight downloads.
+
+| Simulated | Before | With room below 4 | Below 8. Kept | Below 16 |
+|---|---|---|---|---|
+| `region-slow`, p99 in ms | 1,431 | 1,009 | 956 | 956 |
+| `region-stalled` | 1,162 | 1,008 | 1,007 | 1,007 |
+| Bytes sent for each that was wanted, in three small bursts | 1.11, 1.17, 1.15 | 1.13, 1.18, 1.18 | 1.13, 1.20, 1.11 | 1.16, 1.21, 1.15 |
+
+Clients behind their own links of 2 and 20 Mbit/s were not affected. Leaving a near mirror as soon as its round trip is longer than another region's gained under 7%, so that was dropped.
+
+The whole burst ran again with room below 16 and requests of 2,000 files, on seed 7. None of 32,383 installs failed. Their p99 was 2,665 ms and the slowest 7,254. Elsewhere p99 was 174 ms, and 10 s later 157, as before the burst.
+
 ## Wrong guesses
 
 - **A second connection whenever the first is slow.** Two tests that count bytes and requests failed: a miss or a full link is no dead connection. It now takes a silence where a mirror never pauses, or 2.5 s.
@@ -135,6 +161,5 @@ With a random region, none gets more than a fifth of the crowd, and a far one is
   Eight connections in the place of four would save one, and double the handshakes of the region that has just taken over. Not built.
 - **Files of PyPI's sizes** cannot meet the burst's goal. At 140 kB a file it asks for 140 GB/s, and the whole fleet's links carry 150, of which the mixed peak uses 35.
 - **A file of far over 16 MiB** still waits for 40% of the timeout in a region that is stalled and gives hints. From outside, that looks like a region that is fetching its one copy over a full link.
-- **A machine that is short of cores** hedges little now, but its timeout still runs, and at 40% of that it tries every mirror. [On virtual machines](where-the-time-goes.md) the slowest 1% of an overload made 220 dials.
-  Holding that search back would weaken P5, and we had no run left in which to weigh the two.
+- **A machine that is short of cores** tried every mirror at 40% of its timeout. That has [a design of its own](a-host-short-of-cpu.md).
 - A hedge asks for the files in the same order as the first attempt, so both send the same bytes. Asking in reverse would make a trial on a slow link useful. Not built.

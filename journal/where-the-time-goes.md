@@ -1,5 +1,7 @@
 # Where the time goes
 
+The newest figures are in [the third table](#the-third-table).
+
 ## The questions
 
 One machine carries 12 mirrors and 120 clients. These need the whole fleet:
@@ -151,15 +153,6 @@ The whole 510 s also ran on the second machines, at aa6206cc, whose choice of mi
 208 and 1,637 with a lost region, 173 and 7,122 with a slow one, and 243 and 1,544 without the replicas. **It broke P5.** The host withheld half of one clients' machine for a minute, as its region became slow. That machine then collapsed as in the ramp,
 and 622 of its valid installs were refused before the beat expired. The checker flags one, since the others overlap the power cut. Its ramp failed 14% at six times, and 20 to 23% afterwards.
 
-## What stands in the way
-
-| | The measurement |
-|---|---|
-| The client's CPU is twice the whole limit | 79 to 88 ms on quiet machines. On one machine, 27 of 49 ms were the same for 6 files as for 660: the harness's fork, a P-384 handshake and the first TLS context. The rest is 33 µs a file, with no function above 2 ms. Halving it needs proofs and verdicts in C, which would be a second verdict |
-| A client that is short of CPU still ends up dialling every mirror | The slowest 1% at six times made 220 dials. P5 has it try all before it refuses, and its timeout runs while it waits for a core. Stretching that timeout, as a mirror's timers now are, would also remove the only thing that takes work off such a machine. It needs a limit on installs at once for each host |
-| These machines cannot show a p99 of 250 ms | Even the calm installs that met no withheld second had 266 and 343 ms. It takes cores that are not shared |
-| Real sizes | They would be 280 Gbit/s, and one connection through these tunnels carried 0.5 |
-
 ## Before the third run
 
 One machine gives 1.2 dials for a calm install, and the virtual machines gave 2.4. So four of them, with the load that each has in the fleet, are to answer: which dials are those?
@@ -169,3 +162,108 @@ The whole fleet is then to answer three questions, which need its 48 clients' ma
 1. What is left of p99, calm and under each fault, now that a calm install dials once? How much of it is what the hosts withhold?
 2. Is the new client faster than 2787d8f7's, in the same seconds on the same machines?
 3. Does an overload of the clients' machines still collapse, and are waits normal 10 s after it?
+
+[The dials](one-dial-for-an-install.md) were no hedges. The whole fleet then had 78 machines as before, with seed 7301, and made four runs in 25 minutes. With the import and the four machines, that took 283 core-hours.
+**The hosts withheld more than ever:** 18 to 21% from the mirrors' machines and 12 to 14% from the clients' when calm, and up to 49% from one. The limit was not measured again.
+An install "met a withheld second" if over 5% was withheld from its own machine or its mirror's, in any second that it ran in.
+
+## The third table
+
+The code is 1c4c2ab8 with the change that [tells a stall from distance](one-dial-for-an-install.md). Each install now sends its report. It is 235 s of the fleet's installs, with no publishes.
+The slow mirrors were the ten of two machines, each of which was limited to 40 Mbit/s.
+
+| Cold installs | Calm | A tenth of the mirrors killed | Ten at 1 MB/s | A tenth frozen, and 500 revoked | The busiest region lost | A region at 2 Mbit/s a mirror |
+|---|---|---|---|---|---|---|
+| Count | 10,427 | 4,737 | 4,618 | 5,849 | 5,855 | 6,779 |
+| The limit, ms | 36 | 36 | 36 | 36 | 36, or 120 | 36, or 120 |
+| **The whole wait: 50%, 90%, 99%, last, ms** | **154 / 374 / 824 / 3,462** | **138 / 328 / 661 / 1,191** | **143 / 387 / 830 / 3,262** | **151 / 410 / 940 / 4,540** | **179 / 612 / 1,306 / 2,687** | **172 / 808 / 1,789 / 3,865** |
+| Those that met no withheld second: count; 50%, 90%, 99% | 1,344; 92 / 162 / 311 | 1,007; 96 / 165 / 282 | 797; 92 / 170 / 399 | 1,237; 98 / 238 / 448 | 791; 100 / 391 / 594 | 711; 93 / 225 / 1,183 |
+| Start, and choose the mirror | 24 / 76 / 224 / 642 | 24 / 78 / 204 / 506 | 24 / 107 / 321 / 1,447 | 24 / 160 / 378 / 2,327 | 30 / 156 / 372 / 946 | 28 / 262 / 1,225 / 2,807 |
+| Connect | 29 / 75 / 221 / 1,562 | 26 / 63 / 163 / 482 | 27 / 74 / 200 / 494 | 27 / 83 / 334 / 1,031 | 33 / 106 / 257 / 640 | 33 / 97 / 253 / 1,501 |
+| Ask, until the first byte | 18 / 49 / 141 / 1,055 | 13 / 40 / 106 / 561 | 13 / 42 / 148 / 450 | 14 / 44 / 142 / 759 | 18 / 61 / 197 / 409 | 17 / 53 / 155 / 1,058 |
+| Download and verify | 45 / 137 / 327 / 1,241 | 39 / 119 / 286 / 670 | 40 / 128 / 330 / 1,268 | 40 / 110 / 256 / 695 | 56 / 251 / 584 / 1,703 | 54 / 216 / 446 / 1,717 |
+| The signed time | 2 / 10 / 84 / 673 | 2 / 7 / 60 / 324 | 2 / 8 / 45 / 287 | 2 / 22 / 234 / 1,027 | 1 / 7 / 37 / 260 | 1 / 7 / 47 / 907 |
+| The verdict, and saving the beat | 16 / 43 / 140 / 1,045 | 16 / 36 / 115 / 283 | 16 / 46 / 164 / 1,531 | 15 / 37 / 130 / 1,709 | 17 / 45 / 139 / 364 | 16 / 42 / 165 / 1,510 |
+| **Up to 90% (the slowest 1%):** computing | 52% (18%) | 57% (25%) | 54% (28%) | 52% (23%) | 42% (14%) | 43% (11%) |
+| Sending: bytes under way | 15% (13%) | 12% (15%) | 13% (18%) | 12% (5%) | 21% (28%) | 18% (14%) |
+| On disk | 2% (2%) | 1% (2%) | 2% (2%) | 1% (1%) | 1% (1%) | 1% (0%) |
+| Waiting for a core | 5% (42%) | 5% (29%) | 6% (14%) | 6% (24%) | 7% (29%) | 7% (13%) |
+| For a hint, or a mirror that was given up | 8% (7%) | 9% (11%) | 10% (15%) | 13% (15%) | 11% (11%) | 13% (49%) |
+| For the handshake | 6% (8%) | 6% (9%) | 6% (7%) | 6% (15%) | 9% (8%) | 8% (5%) |
+| For the first byte | 9% (5%) | 8% (7%) | 8% (5%) | 7% (6%) | 8% (7%) | 7% (4%) |
+| For the time, and further answers | 2% (4%) | 1% (2%) | 1% (11%) | 2% (10%) | 1% (2%) | 1% (3%) |
+| Dials of each | 1.3 (7.4) | 1.3 (6.8) | 1.5 (13.6) | 1.3 (10.3) | 1.6 (6.1) | 1.7 (4.8) |
+| Mirrors' machines, %: own code, kernel, disk, withheld, idle | 18 / 12 / 0 / 21 / 49 | 15 / 11 / 0 / 18 / 56 | 21 / 11 / 0 / 18 / 50 | 24 / 13 / 0 / 16 / 47 | 17 / 11 / 0 / 17 / 55 | 19 / 13 / 0 / 21 / 48 |
+| Clients' machines, the same | 16 / 10 / 0 / 12 / 62 | 17 / 10 / 0 / 9 / 64 | 16 / 10 / 0 / 12 / 62 | 22 / 10 / 0 / 8 / 59 | 18 / 10 / 0 / 13 / 59 | 18 / 11 / 0 / 13 / 58 |
+| A whole `keel install` of Furo: 50%, 90%, 99%, ms | 717 / 2,857 / 7,811 | 762 / 2,051 / 3,009 | 700 / 1,447 / 2,404 | 673 / 2,413 / 3,951 | 782 / 2,602 / 3,700 | 1,097 / 2,622 / 7,835 |
+
+All 78,641 installs succeeded, and no promise broke. **Every goal for p99 was missed again, also by the installs that met no withheld second**, and the harness was saturated. So this is no pass.
+
+**Why the last were last.**
+- Calm: a slower machine. All of the slowest 105 met a withheld second, and 64 ran on two machines. Of the slowest 14 that met none, five had over 1,700 files, and four others dialled 12 times or more.
+- Real installs: the same. On the three machines that lost under 5%, their calm p99 was 0.8 to 1.1 s. On two that lost 18 and 38%, it was 8.8 and 5.4 s.
+- A lost region: distance. Its own installs took 542 ms at the median, and 1,813 at p99.
+- A slow region: waiting before leaving it. Its own installs took 953 and 2,329 ms, and its real ones 2.5 s at the most, from 7.
+
+In the burst, a client held a revocation after 748 ms at the median and 2,006 at p99. A calm mirror used 31% of a core and 180 MB, a signer 8% and 40 MB, and a replica 15% and 510 MB.
+The import took under 9 minutes. Then 115 empty mirrors all served within 135 s, beside five that had the catalog, and with no distance between them.
+
+### The brief's whole run, at 1c4c2ab8
+
+It came first, and lacks that one change. `generate fleet --seconds 500`, with its publishes and revocations: 170,585 installs.
+
+| Cold installs | p50 / p99, ms | Those that met no withheld second | Dials |
+|---|---|---|---|
+| Calm | 152 / 1,028 | 93 / 328 | 2.7 |
+| A tenth killed | 178 / 973 | 94 / 366 | 2.6 |
+| Ten slow | 169 / 986 | 94 / 359 | 3.5 |
+| The busiest region lost | 190 / 1,298 | 94 / 596 | 2.6 |
+| A tenth frozen, and 500 revoked | 194 / 1,437 | 104 / 573 | 2.8 |
+| A replica killed | 163 / 1,073 | 87 / 234 | 2.3 |
+| A slow region. Its own p99 was 7,857 | 167 / 3,069 | 104 / 1,314 | 2.5 |
+| The first 76 s of 110 with all replicas without power | 217 / 1,116 | 166 / 324 | 2.2 |
+
+No promise broke, and the final audit found every node whole. Installs were refused as stale from 84 s after the power cut until 4 s after the replicas' start: 8,878 valid ones, and 87 real ones. The checker counts no other failure against P5.
+
+### Old and new in the same seconds
+
+For 110 s, every other cold install of each machine ran the client of 2787d8f7. The mirrors and agents were the new ones. A tenth of the mirrors were frozen for 25 s.
+
+| | Count | 50% / 90% / 99% / last, ms | CPU, ms | Dials |
+|---|---|---|---|---|
+| 2787d8f7 | 12,495 | 147 / 345 / 682 / 2,524 | 109 | 2.96 |
+| New | 12,500 | 131 / 302 / 586 / 2,945 | 86 | 1.38 |
+| 2787d8f7, meeting no withheld second | 2,253 | 99 / 182 / 297 / 499 | 84 | 1.71 |
+| New, the same | 2,333 | 90 / 156 / 259 / 491 | 71 | 1.14 |
+
+So the new client is 9 to 14% quicker up to p99, and its very slowest was slower.
+
+### Raising the load, a third time
+
+| Load, for 12 s each | Installs that ended, a second | p50, ms | p99 | Failed | Dials: mean, most | Clients' machines idle | A mirror's CPU, median |
+|---|---|---|---|---|---|---|---|
+| 1 times | 330 | 207 | 998 | 0 | 2.1, 44 | 54% | 38% |
+| 2 | 660 | 198 | 1,020 | 0 | 1.9, 33 | 49% | 43% |
+| 4: a million files a second | 1,288 | 287 | 36,014 | 0 | 2.6, 47 | 34% | 54% |
+| 6 | 1,594 | 1,121 | 63,929 | 0 | 3.7, 38 | 20% | 66% |
+| 8 | 1,406 | 7,812 | 54,634 | 0 | 4.6, 32 | 12% | 69% |
+| 1 again: its first 10 s | 1,334 | 655 | 38,007 | 0 | 2.8, 23 | | |
+| From 10 to 24 s | 788 | 249 | 21,889 | 0 | 1.9, 28 | | |
+| From 24 to 36 s | 550 | 169 | 1,824 | 0 | 1.6, 16 | | |
+| From 36 to 48 s | 469 | 176 | 1,108 | 0 | 1.7, 32 | 56% | 31% |
+
+**It no longer collapses.** None of 100,454 installs failed, where 7% did at six times and 64% at eight. The clients' machines are still what fills first, at about 1,600 installs a second.
+Waits were normal 36 s after the load fell, and the goal of 10 s is **missed**: those machines had a backlog to work off.
+
+At four times, p99 is three times the second run's, which left out its failures. [A starved host's slots](a-host-short-of-cpu.md) are not given out in the order of arrival, so some installs of that step waited out the two
+heavier ones, for up to 90 s. That keeps new installs quick, and is unfair to those.
+
+## What stands in the way
+
+| | The measurement |
+|---|---|
+| These machines cannot show a p99 of 250 ms | Only an eighth of the calm installs met no withheld second. Their p99 was 212 to 328 ms, in four periods. On an idle machine it is 93 ms, for up to 1,000 files |
+| The client's CPU is twice the whole limit | 71 ms in quiet seconds, in [a flat profile](one-dial-for-an-install.md#cpu) of which TLS is the largest part |
+| A stall can still pass for distance | 4% of calm installs dialled four times or more |
+| A lost region costs nine round trips | 542 ms at the median for its own installs, against a goal of 500 for the fleet's p99 |
+| Real sizes | They would be 280 Gbit/s, and one connection through these tunnels carried 0.5 |

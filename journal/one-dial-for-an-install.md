@@ -1,0 +1,51 @@
+# One dial for an install, and less CPU
+
+## The problem
+
+In [the whole fleet](where-the-time-goes.md) a calm install dialled 2.4 times, and computed for twice the limit of its whole wait. With this machine's P-384, each handshake costs both ends about 4 ms.
+
+## Which dials
+
+I had taken them for hedges. A log of every dial of 210 installs on four virtual machines showed no hedge at all:
+
+| Cause | Share of installs | Fix |
+|---|---|---|
+| A request named 1,000 files, and the next took a second connection | 28% | It names 2,000, which mirrors have always allowed |
+| One round trip of 8 to 22 ms, on a network of 2 ms, passed for distance and got 4 to 11 connections | 14% | More connections only from 20 ms on. At 16 ms, eight would save three round trips and cost 35 ms of handshakes |
+
+At full size the hosts stalled for longer, and calm installs still dialled 2.7 times. A mirror that is late with a hint got up to 16 handshakes, which made it late for the next client.
+A threshold cannot tell a stall from distance, and a second question can: **answers to two questions that were sent 8 ms apart come 8 ms apart from afar, and together after a stall.** Then one connection stays, for 10 s.
+It costs a far client one datagram and 1 ms. The round trip itself is left as measured, since a far mirror that is taken for near would be hedged against too soon.
+
+| Calm, in the whole fleet | Dials | Installs with one | CPU, ms |
+|---|---|---|---|
+| 2787d8f7 | 3.1 | 55% | 111 |
+| With the two fixes above, in an earlier run | 2.7 | 80% | 105 |
+| With the second question, in the same seconds as the first row | 1.4 | 89% | 87 |
+| The same, in seconds in which the hosts withheld under 5% | 1.14 | 89% | 72 |
+
+In another run, 4% of calm installs still dialled four times or more, and made 0.5 of its 1.6 dials. I take those for stalls between the two answers, and did not trace them.
+
+## CPU
+
+A profile of 80 installs of 550 files, in ms of about 70 on a busy machine. The sampler adds a tenth.
+
+| | Before | Change | After |
+|---|---|---|---|
+| The keys of the files, twice | 4.4 | `file_key` has a C twin | Not profiled again |
+| Checking proofs | 4.3 | `leaf_hash` has one, and a comprehension for each file is gone | 3.7 |
+| Verdicts | 2.6 | `verdict` answers at once for one allowed entry of the very name that was asked. A test compares that with the long way, for every combination | 1.1 |
+| Checking 120 addresses | 1.8 | A pattern passes the plain ones | Not profiled again |
+| The first TLS context, the handshake and decrypting | 15 | None. keel follows the machine's policy on key exchange | |
+| Parsing TOML, msgspec's first look at types, and threads | 5.5 | None | |
+
+On an idle machine, `target calm` gave 63 ms of CPU before and 55 after, and p99 fell from 111 ms to 93. That is one run each, before the change to addresses. In the fleet it was 84 and 71 ms, in seconds that were not withheld.
+The aim was to halve it, and that is **missed**. What stands in the way:
+
+- The profile is flat. Beside TLS, no function has over 2 ms.
+- About 7 ms are the harness's: a forked process copies 2,700 pages as it goes. With those copied beforehand, the median was 52 ms for 59. I left the harness as it is, so that runs compare.
+- A proof that is checked wholly in C would save about 2 ms more, and would decide in C what is acceptable. Not built.
+
+## Without the authority
+
+An install asks 16 mirrors for a newer beat, and no longer 120. In the fleet that cost 13 ms of CPU, and 70 ms of waiting for far mirrors' hints. Waiting less would miss a region that still has the authority, so it stays.
