@@ -11,10 +11,10 @@ async def test_a_stop_that_arrives_meanwhile_erases_nothing_else(shared_cluster,
     targets, stopped = [parse_target(f"pkg:pypi/{it}@1.0") for it in ("stays", "goes")], []
 
     class Overtaken(Client):
-        async def allowed(self, targets):
+        async def allowed(self, targets, **options):
             shared_cluster.revoke("pkg:pypi/goes@1.0")
             await self.refresh(current=True)
-            return await super().allowed(targets)
+            return await super().allowed(targets, **options)
 
     async with Client(shared_cluster.client_config, tmp_path / "first") as client:
         files = [it for each in await client.allowed(targets) for it in each]
