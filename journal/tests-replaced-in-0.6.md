@@ -73,15 +73,18 @@ See [the entry](one-policy-for-choosing.md). Both are in tests/client/test_slow_
 
 ## A broken environment
 
-`test_a_broken_environment_is_made_anew_and_another_folder_is_left_alone` expected a hand-over that [emptied the base Python](bugs/install-broken-venv-empties-base-python.md). It now expects a refusal there, and the same hand-over once the links are gone.
+`test_a_broken_environment_is_made_anew_and_another_folder_is_left_alone` expected a hand-over that [emptied the base Python](bugs/install-broken-venv-empties-base-python.md). It now expects a refusal there, and the same hand-over once the links are gone. Another engineer has checked it.
 
 ## A listener past frozen mirrors
 
-`test_a_listener_finds_its_way_past_many_frozen_mirrors` waited 60 s for an agent's second stream, which now begins after 60 s, and so failed by chance. Its agent now starts with both. What it asserts, and its limits, are the same.
+`test_a_listener_finds_its_way_past_many_frozen_mirrors` waited 60 s for an agent's second stream, which now begins after 60 s, and so failed by chance. Its agent now starts with both. What it asserts, and its limits, are the same. Another engineer has checked it: an agent with one stream has that story in tests/client/test_listening.py.
 
 ## Only 0.5.0 runs beside this release
 
 See [the entry](finishing-an-upgrade.md). The stored data of every release is still tested.
+
+Another engineer has checked them. They are as strict, with one exception. `test_a_snapshots_stop_says_so_if_its_leader_cannot_name_the_builds` went with the mixed clusters, but its branch is still in `cli/targets.py`.
+If neither a mirror nor the replicas can name a snapshot's builds, a stop is saved for the known ones, and exits 4. No test asserts that now. tests/faults/test_hindered_writes.py has that exit only for a release.
 
 | Test, in tests/migration | What has changed |
 |---|---|
@@ -92,7 +95,7 @@ See [the entry](finishing-an-upgrade.md). The stored data of every release is st
 
 ## Deep folders, archives at a plain address, and a hung shared cache
 
-Nobody else has checked these yet.
+Another engineer has checked them. The deep folder's ordinary work is asserted in tests/gate/test_table.py.
 
 | Test | What has changed |
 |---|---|
