@@ -47,6 +47,12 @@ Smaller things, open unless a commit is named:
 
 `uv run --with` reported its package the first time, and not when it used that environment again from another folder. The specification says so of code that is already installed.
 
+## The policy
+
+A short trial at b7489532 found no bug. A later advisory warned about an admitted version, and refused it after the grace, across a kill of the replica and an erased intake node. Malware and a version that was not admitted got no grace.
+A waiver expired, could be ended, and covered neither a later advisory nor malware. Installed code went on running under Node, Python and `uv run`, also in a process that began before the policy, and installs beside it took nothing out.
+`uv add` of another package exits 3 while the project pins a refused version. Packages' commands in `node_modules/.bin`, the webhook and the page's warning were not tried.
+
 ## Not tried
 
 An urgent revocation beside 150,000 deletions, 40,000 machines, the cost of reports, the alert for space, ten thousand tokens, the minimum age on the page, and Kubernetes.
