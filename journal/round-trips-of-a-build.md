@@ -121,8 +121,9 @@ The half for tuning is of 0a66145c, and the other is of a few commits later, in 
 The gain under uv holds on two of the three held-out projects. **That under pnpm does not hold:** `airflow-ui` went from 2.60 to 2.39 s, and pnpm itself from 3.04 to 2.75.
 These shares are also worse than those of the eleven rounds above, which had no pauses and fewer other installs beside them.
 
-**Small installs have become slower**, by 70 to 115 ms cold and 35 to 70 ms warm for `furo` and `pydata-theme`. The project of 74 packages took 0.455 s, where [a busy machine](the-native-pass.md#all-together) had given 0.375.
-The report of an install came in the same period, and took 11 ms of one cold trace. The rest was not traced, and the older commit was not timed in turn.
+**Small installs measured slower than before**, by 70 to 115 ms cold and 35 to 70 ms warm for `furo` and `pydata-theme`. The project of 74 packages took 0.455 s, where [a busy machine](the-native-pass.md#all-together) had given 0.375.
+The report of an install came in the same period, and took 11 ms of one cold trace. In turn with 2787d8f7, at a load of 140 to 230, cold ones were no slower: 0.550 s against 0.554 for the 74 packages
+in eleven rounds, and 0.77 against 0.85 for `furo` in seven. Warm ones ranged from 0.19 to 3 s there, so that difference is unexplained.
 
 ## Each miss beside its floor
 
