@@ -144,3 +144,29 @@ The first row is the first change alone. The second and third causes showed only
 
 What is left at the leader is 50 ms of planning, with a flat profile, and 35 ms of applying. Applying an entry while its commit is under way would hide about 25 ms, and was not built.
 Mirrors then needed 25 to 150 ms to commit, and a new writer needs three round trips to have its leader confirmed.
+
+## A fifth round
+
+A trace of every node, with 60 clients and data in memory, gave a p99 of 472 ms:
+
+| Until | ms |
+|---|---|
+| A new writer has its leader confirmed: three round trips of 30 ms, and ten handshakes | 120 |
+| The leader has checked the 500, and planned them | 165, 202 |
+| It has committed and applied them | 242, 268 |
+| The replicas have a beat | 311 to 326 |
+| Mirrors beside a replica have applied it, and those behind them | 341 to 382 |
+| The mirror of the sixth region has | 453 |
+
+The sixth region has no replica. Its relays chose theirs by a hash of the address, and so could follow one 200 ms away, beside one at 30. They now take the two nearest, by the round trips that they already measured for misses.
+
+Three runs each of `target reach --lockfiles 100`, in turns, on a separate machine where all nodes shared one disk. The later commit also had [a mirror's smaller changes](a-saturated-mirrors-loop.md#smaller-changes).
+
+| p99, ms | Before | After |
+|---|---|---|
+| 1,200 clients | 679, 757, 634 | 636, 626, 585 |
+| 120 clients, and a fifth of the installs | 567, 593, 554 | 519, 550, 476 |
+
+**The goal of 400 is missed.** About 100 ms go with the larger load, whose agents share cores. The links alone take 165: 90 to find the leader, 60 to a beat, and 15 to the sixth region.
+The rest is one chain of computing and syncs, in which the leader, a replica and a mirror each work through all 500. The leader's 80 ms have a flat profile. Staging an entry before its commit, and a delta before its beat,
+would hide about 20 ms each, and neither was built.

@@ -73,7 +73,7 @@ The ranges overlap, and the changes were not timed apart. The goal is 90%. The s
 
 What stands in the way, from a profile on a busy machine: in the first 5 s the mirrors spent 36 ms for each install that they finished, and later 15. Handshakes with this machine's P-384 were a quarter of both, so about half of the early ones
 served nobody. Hints were 6%. In one later run on four cores, after 4ae3c122, the installs that ended in the first 2 s had made 6.4 dials and 2.6 handshakes each, and those from 6 s on 1.0 to 1.5 dials and one handshake.
-So the loss is in a surge's first seconds, before clients hear that the mirrors are busy. That run delivered 54%, with a saturated harness.
+So the loss is in a surge's first seconds, before clients hear that the mirrors are busy. That run delivered 54%, with a saturated harness. [A later trace](a-saturated-mirrors-loop.md) found another cause.
 
 ## A burst of revocations: missed
 
