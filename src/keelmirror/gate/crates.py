@@ -44,6 +44,12 @@ class AllowedCrates:
             return False
 
 
+def cached_crate(folder: str) -> str:
+    """Its NAME-VERSION, if it lies where Cargo unpacks a registry's crates."""
+    *_, sources, index, name = f"//{folder}".split("/")
+    return name if sources == "src" and index[-17:-16] == "-" else ""
+
+
 def _is_unedited(folder: str) -> bool:
     """As in toolchains/cargo/scan/edits.py. A vendored crate is judged by its own list."""
     mark = os.stat(f"{folder}/.cargo-ok")

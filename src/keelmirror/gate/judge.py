@@ -16,6 +16,7 @@ import time
 
 from keelmirror.gate import bytecode, marks, outputs
 from keelmirror.gate.bare_installs import BareInstalls
+from keelmirror.gate.crates import cached_crate
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
 from keelmirror.gate.magics import ARCHIVES, is_plain_script
@@ -56,6 +57,8 @@ class Command:
         self.consulted: dict[bytes, set[str]] = {}
         # Once a daemon of an earlier command may be working for it: the agent's count of refusals.
         self.mark: int | None = None
+        self.crates = set[str]()  # that its own Cargo has read in a cache
+        self.crates_judged = 0  # how often verdicts had been forgotten by then
         self.has_own_store = False  # it has read a store of pnpm's that is not keel's
         self.kept: list[str] = []  # the copies of what was taken out
         self.downloaded: list[Stop] = []  # the stopped files that it has saved
@@ -85,6 +88,7 @@ class GateJudge:
         self._above: dict[int, list[Command]] = {}
         self._outputs, self._own_copies = outputs.Outputs(), OwnCopies()
         self._telling_copies, self._bare_installs = _thread.allocate_lock(), BareInstalls()
+        self._forgotten = 0  # times
         self._first = Command(0)  # for a daemon that has outlived them all
         self._watching, self._watched = _thread.allocate_lock(), set[bytes | None]()
 
@@ -164,7 +168,7 @@ class GateJudge:
         self._started[pid] = (now := time.time_ns()), False
         self._folders.note_links_in(line := command_line(pid), pid)
         words = os.fsdecode(line).split("\0")
-        if not self._may_run_written(program, words, pid):
+        if not (self._may_run_written(program, words, pid) and self._may_build_on(pid)):
             return False
         self._outputs.settle(pid)
         self._bare_installs.settle()
@@ -206,6 +210,19 @@ class GateJudge:
             if not self._stopped_among(command, others := laid - clear, set()):
                 for each in above:
                     each.judged |= dict.fromkeys((*others, *clear), began)
+
+    def _may_build_on(self, pid: int) -> bool:
+        """Cargo links and runs what it has compiled without reading the crates again."""
+        forgotten = self._forgotten
+        for command in (it for it in self._commands_above(pid) if it.crates_judged != forgotten):
+            if stops := self._stopped_crates(command):
+                return not all(self._deny(it, pid) for it in stops)
+            command.crates_judged = forgotten
+        return True
+
+    def _stopped_crates(self, command: Command) -> list[Stop]:
+        names = [*command.crates]
+        return [*map(Stop, self._ask({"used crates": names}, command)["stops"] if names else ())]
 
     def _seal_before(self, pid: int, command: Command) -> None:
         """Through Bun's links, a script could change what has yet to be sealed."""
@@ -286,6 +303,7 @@ class GateJudge:
         sources = bytecode.sources(path) if path.endswith(bytecode.SUFFIX) else []
         folders = {folder, *(it.rpartition("/")[0] for it in sources)}
         holders = {key: None for it in folders for key in self._folders.holders(it)}
+        crates = [name for kind, at in holders if kind == "cargo" and (name := cached_crate(at))]
         for key in [it for it in holders if not self._folders.known(it)]:
             if key[0] == "cargo" and self._clears_crate(key, pid):
                 del holders[key]
@@ -300,7 +318,10 @@ class GateJudge:
             if answer.is_unvetted and pid not in answer.bystanders:
                 self._vet(key, answer, pid)
         stops = (stop for it in answers for stop in it.stops)
-        return next((it for it in stops if any(map(it.covers, (path, *sources)))), None)
+        found = next((it for it in stops if any(map(it.covers, (path, *sources)))), None)
+        if crates and not found and self._install_of(pid) and self._has_launcher(pid):
+            self._command(pid).crates.update(crates)
+        return found
 
     def _tell_of_own_copies(self, command: Command) -> None:
         """Before the agent would compare them."""
@@ -420,6 +441,7 @@ class GateJudge:
         laid, met, began = _laid_by(command), self._met_by(command), time.time_ns()
         clear = self._clear_trees(command, laid, met)
         stops = [*self._left_by(command, others := laid - clear, met - clear), *command.downloaded]
+        stops += self._stopped_crates(command)
         for each in self._commands if laid and not stops else ():
             each.judged |= dict.fromkeys((*others, *clear), began)
         denied = [*command.denied.values()]
@@ -541,6 +563,7 @@ class GateJudge:
 
     def forget_verdicts(self) -> None:
         self._folders.forget_answers()
+        self._forgotten += 1
         self._archives, self._bystanders, self._zips = set(), set(), {}
         self._forget()
 

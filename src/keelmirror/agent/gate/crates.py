@@ -1,20 +1,23 @@
-"""Naming the allowed crates of keel's cache in a batch. `gate/crates.py` compares them."""
+"""Judging the crates in Cargo's cache in batches."""
 
 import asyncio
+import time
 from contextlib import suppress
+from pathlib import Path
 
-from keelmirror.agent.gate.answers import Asker, Message
+from keelmirror.agent.gate.answers import Asker, Message, told_stop
 from keelmirror.agent.gate.verdicts import Verdicts
-from keelmirror.ecosystems.pins import Pin
+from keelmirror.ecosystems.cargo.names import release_named
+from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError
+from keelmirror.errors import KeelError, Refused
 
 _MOST_AT_ONCE = 5000
 _SECONDS = 1.0  # for entries that have just been proved
 
 
 async def allowed_crates(verdicts: Verdicts, asker: Asker, question: Message) -> Message:
-    """Those that were served, and are locked if anything is. By the names of their folders."""
+    """Those that were served, and are locked if anything is. `gate/crates.py` compares them."""
     client, caches = verdicts.service.client, verdicts.service.caches
     if not (caches and client.is_fresh(client.head)):
         return {"crates": {}, "unchecked": False}
@@ -32,3 +35,15 @@ async def allowed_crates(verdicts: Verdicts, asker: Asker, question: Message) ->
         crates = {f"{it.project}-{it.version}".lower(): it.digest for it in clear}
         return {"crates": crates, "unchecked": False, "record": pins and verdicts.record}
     return {"crates": {}, "unchecked": False}
+
+
+async def judge_used_crates(verdicts: Verdicts, question: Message) -> Message:
+    """By their names, since a stop takes a crate out of keel's cache."""
+    pins = [Pin(it) for it in map(release_named, question["used crates"]) if it]
+    try:
+        stopped, is_unchecked = await verdicts.on(pins, None, time.time_ns()), False
+    except Refused:
+        stopped, is_unchecked = verdicts.known_among(pins), True
+    step = "run `cargo update -p {name}`, and build again"
+    stops = [told_stop(no, Holding(Path("this build"), (it,), step)) for it, no in stopped.items()]
+    return {"stops": stops, "unchecked": is_unchecked}

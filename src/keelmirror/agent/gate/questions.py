@@ -18,7 +18,7 @@ from keelmirror.agent.base.control import Folder
 from keelmirror.agent.gate.answers import Asker, Message, told_stop
 from keelmirror.agent.gate.archives import ArchiveJudge
 from keelmirror.agent.gate.cached_packages import CacheJudge
-from keelmirror.agent.gate.crates import allowed_crates
+from keelmirror.agent.gate.crates import allowed_crates, judge_used_crates
 from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.ends import EndJudge
 from keelmirror.agent.gate.folders import FolderJudge
@@ -146,6 +146,7 @@ class GateServer:
                 "unpacked": partial(note_unpacked, verdicts),
                 "zips": partial(judge_zips, verdicts, self._asker),
                 "crates": partial(allowed_crates, verdicts, self._asker),
+                "used crates": partial(judge_used_crates, verdicts),
                 "before scripts": self._asker.before_scripts,
                 "tree": trees.judge_in_use,
                 "trees": trees.judge_left,
