@@ -55,37 +55,64 @@ The geometric mean of the shares fell from 2.12 to 1.57 cold. **Warm it rose fro
 
 Each change by itself, from traces on the shared machine with trees in tmpfs. These are the times of that step, and steps overlap, so they do not add up.
 
-| Change | Step | Before, ms | After |
+| Change | Step | Before, in ms unless it is a count | After |
 |---|---|---|---|
 | The early, native seal | The seal at the end, for Flask and FastMCP | 540 and 880 | 4 and 1 |
 | Two round trips, and the surroundings ahead | The gate's three first questions, for Flask | 810 | 155 to 390 |
 | Only verdicts for pnpm's start | Until it starts, for Airflow's login page | 1,230 | 700 |
-| Walking `uv.lock` | Files fetched for Flask, cold and warm | 83 and 42 | 41 cold. Warm was not traced |
+| Walking `uv.lock` | Files fetched for Flask, cold and warm | 83 and 42 | 41 and 0 |
 | Build requirements ahead | Flask's three requests for its backend | 180 | 4 to 6 |
 | Early handshakes with the mirror | Until the first beat | 270 to 380 | 40 to 60, with the shorter switch interval |
 | Handshakes in threads | The first of 20 connections | 160 to 200 | 90 to 100 |
 | One answer for all crates | The agent's time for questions, for 300 crates | 1,160 | 17 |
-| One lookup for Yarn 4 | Lookups for 1,213 files | 2,401 | Not traced |
+| One lookup for Yarn 4 | Lookups for 1,213 files | 2,401 | 1,213 |
 
 Whole runs of Flask with the last changes added in turn, as the median and range of five rounds under a load of 45: 3.32 s (3.22-4.56) for 2787d8f7, 2.42 (2.13-3.03) with the table's first five,
 2.42 (2.20-3.50) with handshakes in threads, 2.24 (1.87-3.01) with the switch interval, and 2.33 (1.90-3.37) with the early handshakes. In a second series those last four took 2.89, 2.80, 2.71 and 2.39.
-So the last three gain little each, and the noise is larger. `cargo fetch` with a lockfile took 4.7 s against 5.6, and 1.8 from nginx, in single runs.
+A third series took one change out at a time, in five rounds under a load of 120:
+
+| Flask, cold | Seconds | The agent's CPU |
+|---|---|---|
+| By itself | 0.73 (0.68-0.77) | |
+| 2787d8f7 | 3.21 (3.02-4.34) | 2.17 |
+| With all | 2.35 (2.31-2.47) | 1.79 |
+| Without the walk of `uv.lock` | 2.76 (1.99-4.06) | 1.70 |
+| Without the build requirements | 2.38 (2.05-4.75) | 1.75 |
+| With the native seal only at the end | 2.32 (2.11-4.17) | 1.78 |
+| Without the surroundings | 2.44 (2.38-3.51) | 1.77 |
+| With Python's switch interval | 2.06 (2.02-3.27) | 1.64 |
+| Without the early handshakes | 2.18 (1.86-4.07) | 1.60 |
+| With handshakes on the loop | 1.97 (1.91-4.90) | 1.59 |
+
+**So the last three have not shown that they shorten a whole install**, and may lengthen it. They stay for now, since the figures above were taken with them.
+Time them on an idle machine, and delete `agent/proxy/tls.py` if it gains nothing there.
+
+Others, in three alternating rounds under that load:
+
+| Seconds | By itself | 2787d8f7 | Now |
+|---|---|---|---|
+| `cargo fetch` with a lockfile | 1.80 | 4.96 (4.55-5.38) | 3.42 (3.06-3.73) |
+| Bun, cold, 1,214 packages | 0.79 | 2.39 (2.28-2.43) | 2.53 (2.28-2.97) |
+| Bun, warm | 0.12 | 0.60 (0.59-0.63) | 0.67 (0.65-0.98) |
+| pnpm, cold, SQLMesh | 3.69 | 8.09 (8.02-10.9) | 8.85 (7.80-15.5) |
+
+Bun and pnpm have gained nothing. Warm Bun may have lost 0.07 s, and the cause is not known.
 
 ## What stands in the way
 
 The floor of a fresh machine is the installer's own time plus 0.45 s: 0.35 for Python and the agent's imports, and 0.1 for its plan and a beat. That alone uses up the goal's 0.4 s.
-The other floors are estimates from the traces. The times are of single runs on the shared machine, unless they are in the table above.
+The other floors are estimates from the traces. The times are of single runs on the shared machine, unless they are in the tables above.
 
 | Seconds | By itself | Now | Floor of this design | What is left |
 |---|---|---|---|---|
 | uv, cold (mcp) | 1.84 | 3.10 | 2.3 | In Flask's trace: 0.25 for verdicts whose second round trip queues behind the downloads, 0.1 for handshakes, and 0.04 for each new archive or vendored package. A large wheel leaves only once it is whole |
 | uv, warm (mcp) | 0.79 | 1.36 | 1.0 | 0.04 for the beat, 0.07 to check the cache, 0.04 to prove that the built wheel is not stopped, and 0.03 to 0.07 at the end |
-| pnpm, cold (SQLMesh) | 4.2 | 8.2 to 9.0, before its start was shortened | 6.4 | CPU: 13 s by itself, and 24 with the agent, on four cores |
+| pnpm, cold (SQLMesh) | 3.7 | 8.9 | 6.4 | CPU: 13 s by itself, and 24 with the agent, on four cores |
 | pnpm, warm (Airflow's login page) | 0.52 | 1.04 | 0.75 | It takes 0.62 by itself if it copies, and 0.92 without the gate. Two passes over the tree take 0.13 |
-| Bun, cold and warm (1,214 packages) | 0.79 and 0.11 | 2.3 and 0.61 | 1.4 and 0.3 | The agent computes for 2.1 s. The seal takes 0.16, and its check 0.11 |
+| Bun, cold and warm (1,214 packages) | 0.79 and 0.12 | 2.5 and 0.67 | 1.4 and 0.3 | The agent computes for 2.1 s. The seal takes 0.16, and its check 0.11 |
 | Yarn 4, cold | 27 | 20 to 38 | Not known | It makes a new connection for each file if it has a proxy. With P-384 that costs the agent 3.7 s of CPU, and Yarn's own rose from 18 s to 33 |
 | Poetry, cold (52 wheels) | 9.5 | 11.7 | 10.0 | Within its goal of 12.3 in that one run |
-| Cargo, with a lockfile | 1.8 | 4.7 | 3.0 | It reads 300 listings over two connections in 0.9 s, and then downloads and unpacks in turns |
+| Cargo, with a lockfile | 1.8 | 3.4 | 2.5 | It reads 300 listings over two connections in 0.9 s, and then downloads and unpacks in turns |
 | Gradle | 18.4 | 21.6 | Not known | 2.5 to judge its own 308 jars on a fresh machine, and 1.8 for 1,050 single questions about downloads |
 | `keel run -- true` | | Not timed again | 0.06, and 0.4 when fresh | 0.017 for Python, 0.03 for the round trip, and the forks. The goals of 0.05 and 0.3 need a native launcher and agent |
 
