@@ -47,11 +47,19 @@ Layers were at first freed as a side effect of their last manifest. That work ca
 A project of 150,000 versions has to be sorted, which cannot be cut into slices on the leader's loop. So a process of its own reads the catalog, for `keel list` too.
 Dates are whole seconds, and a script publishes several versions in one, so the log breaks ties. Nothing leads from an image to its tags, so the leader reads the log's lines since the choice.
 
+## Urgent revocations
+
+[The figures](../docs/performance.md#writes) are from a busy machine, and no idle one was measured. A deletion is an ordinary long write, so an urgent one waits for the version that is under way.
+In the first run a version took up to 2,000 files' worth of steps, and freeing came to 0.99 s. After it, both got at most 0.05 s of planning in a version. The second run has that limit, but also
+another load and a disk, so it does not show what the limit gains. The cause of its 1.50 s was not traced. Nobody waits for a deletion, so its 0.4 ms a version was left as it is.
+
 ## The tests
 
 `tests/deleting/test_model.py` compares with a twin catalog that gets every write but the deletions, so it needs no model of stops. 500 further seeds passed. Each of nine rules was then taken out in turn. Eight failed
 the model at once. The ninth, that a layer waits for a later deletion in another history, needed a test of its own.
 One assertion was wrong: a layer that both histories store can rightly go in their merge, if each has deleted the other's last image.
+
+The mirrors' new route was first given the path of gateways' reports, and took those over without a word: every download through a gateway then waited. Only a gateway's test showed it.
 
 ## What an independent tester found
 
