@@ -132,6 +132,8 @@ One run each, on 32 cores with seed 71. The cases of 25 s ran for 14.
 | `dead-connection`, the slowest | 658 | not run | 1,500 |
 | `region-slow`, p99, with a saturated harness | not run | 1,703 | 1,500: missed |
 
+The idle machine was not free again. So `region-slow` after the change below, `frozen`, `slow`, `region` and `region-stalled` have only simulated figures for today's code.
+
 ## A pause within the proof
 
 On an idle machine `region-slow` took 1,703 ms at p99, against the simulator's 1,431. Its traces showed two waits of 250 ms, on the first mirror and on its neighbour, both within the proof.
