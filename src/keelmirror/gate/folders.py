@@ -56,6 +56,7 @@ class Stop:
         self.files = frozenset(told.get("files", ()))  # its others. A folder counts with all in it
         self._changed = changed_at(self.place)
         self.is_installed: bool = told.get("installed", False)  # and not in a cache, or a source
+        self.is_unsettled: bool = told.get("unsettled", False)  # its installer may yet clear it
         self.is_foreign: bool = told.get("foreign", False)  # so a copy of it would not be denied
 
     def is_still_there(self) -> bool:

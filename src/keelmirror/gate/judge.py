@@ -318,6 +318,7 @@ class GateJudge:
             if answer.is_unvetted and pid not in answer.bystanders:
                 self._vet(key, answer, pid)
         stops = (stop for it in answers for stop in it.stops)
+        stops = (it for it in stops if not (it.is_unsettled and self._install_of(pid)))
         found = next((it for it in stops if any(map(it.covers, (path, *sources)))), None)
         if crates and not found and self._install_of(pid) and self._has_launcher(pid):
             self._command(pid).crates.update(crates)

@@ -53,7 +53,8 @@ class FolderJudge:
         folders = await asyncio.to_thread(read)
         packages = [it for each in folders for it in each if isinstance(it, Unpacked)]
         note_met((it.holding.path, it.holding.pins) for it in packages if it.installed)
-        pins = [pin for it in packages for pin in it.holding.pins]
+        named = [it for each in folders for it in _by_name(each)]
+        pins = [pin for it in (*packages, *named) for pin in it.holding.pins]
         new = [it for it in packages if it.installed and str(it.holding.path) in laid]
         failure = None
         try:
@@ -99,19 +100,19 @@ class FolderJudge:
         def told(found: list[Content]) -> Message:
             refused = [
                 (it, refusal)
-                for it in found
+                for it in (*found, *_by_name(found))
                 if isinstance(it, Unpacked)
                 if (refusal := first_stop(stopped, it.holding) or unjudged.get(it.holding.path))
             ]
             places = {it.holding.path for it, _ in refused}
+            unsettled = {it.path: it.changed for it in found if isinstance(it, Unsettled)}
             stops = [
                 told_stop(refusal, self._asker.advised(it.holding, question))
                 | {"place": str(it.holding.path), "installed": it.installed}
-                | {"files": [*it.files(places)]}
+                | {"files": [*it.files(places)], "unsettled": it in _by_name(found)}
                 for it, refusal in refused
             ]
             stops += (_unreadable(it) for it in found if isinstance(it, Unreadable))
-            unsettled = dict(it for it in found if isinstance(it, Unsettled))
             sole = [it.holding for it in found if len(found) == 1 and isinstance(it, Unpacked)]
             is_due = any(
                 self._vetting.is_due(it) or _is_from_own_store(it, question) for it in sole
@@ -194,8 +195,12 @@ def _is_from_own_store(holding: Holding, question: Message) -> bool:
 def _read(kind: str, folder: str, since: int, wanted: Collection[str] | None) -> Iterator[Content]:
     for it in unpacked_in(kind, folder, since):
         path = str(it.holding.path) if isinstance(it, Unpacked) else it.path
-        if wanted is None or (path in wanted and not isinstance(it, Unsettled)):
+        if wanted is None or (path in wanted and (not isinstance(it, Unsettled) or it.by_name)):
             yield it
+
+
+def _by_name(found: list[Content]) -> list[Unpacked]:
+    return [it.by_name for it in found if isinstance(it, Unsettled) and it.by_name]
 
 
 def _unreadable(it: Unreadable) -> Message:

@@ -32,6 +32,8 @@ class Unsettled(NamedTuple):
 
     path: str
     changed: int  # its ctime
+    # What its name makes it. That counts for all but installers, since nothing may ever say more.
+    by_name: Unpacked | None = None
 
 
 class Unreadable(NamedTuple):

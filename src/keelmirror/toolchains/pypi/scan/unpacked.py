@@ -39,11 +39,9 @@ def unpacked_in(folder: Path, since: int) -> Iterator[Content]:
             # One that cannot be entered still has its name, by which it is judged.
             changed, has_installer = info.lstat().st_ctime_ns, os.path.exists(info / "INSTALLER")
             is_new = info.suffix == ".dist-info" and changed >= since and os.access(info, os.X_OK)
-            if is_new and not has_installer:
-                yield Unsettled(str(info), changed)
-            else:
-                holding = Holding(info, _pins(info), way_out)
-                yield Unpacked(holding, partial(_own_files, info, replaced), has_installer)
+            holding = Holding(info, _pins(info), way_out)
+            found = Unpacked(holding, partial(_own_files, info, replaced), has_installer)
+            yield Unsettled(str(info), changed, found) if is_new and not has_installer else found
 
 
 def _sdist(folder: Path, before: int | None) -> Iterator[Unpacked]:
