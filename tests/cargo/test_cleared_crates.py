@@ -97,14 +97,11 @@ WAITING = """fn main() {
 }"""
 
 
-@pytest.mark.xdist_group("cargo-work")
-@pytest.mark.parametrize("verb", ["build", "run"])
-def test_a_stop_of_a_crate_that_is_already_compiled_ends_the_build(site, trial, name, verb):
-    site.index.add(name)
-    project(trial.project, {name: "1"}, [name])
+def stopped_during(site, trial, name, *command):
+    """The exit code and the errors of a build whose crate is revoked once it is compiled."""
     write(trial.project / "build.rs", WAITING)
-    command = [*site.cluster.program, "run", "--", "cargo", verb, "--jobs=2"]
-    options = {"cwd": trial.project, "env": trial.env, "text": True}
+    command = [*site.cluster.program, "run", "--", *command]
+    options = {"cwd": trial.project, "env": trial.env | {"CARGO_BUILD_JOBS": "2"}, "text": True}
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options) as it:
         try:
             eventually(lambda: (trial.project / "ready").exists(), 120)
@@ -114,7 +111,16 @@ def test_a_stop_of_a_crate_that_is_already_compiled_ends_the_build(site, trial, 
         finally:
             (trial.project / "go").touch()
         errors = it.communicate()[1]
-    assert it.returncode == 3 and REASON in errors, errors
+    return it.returncode, errors
+
+
+@pytest.mark.xdist_group("cargo-work")
+@pytest.mark.parametrize("verb", ["build", "run"])
+def test_a_stop_of_a_crate_that_is_already_compiled_ends_the_build(site, trial, name, verb):
+    site.index.add(name)
+    project(trial.project, {name: "1"}, [name])
+    code, errors = stopped_during(site, trial, name, "cargo", verb)
+    assert code == 3 and REASON in errors, errors
 
 
 def test_no_program_starts_below_a_cargo_once_the_gate_hears_of_such_a_stop(tmp_path):
