@@ -30,3 +30,33 @@ It asked the mirror whether it knew a list, waited up to 0.1 s for the mirror's 
 
 A range is resolved when the command runs, to the versions that the catalog or upstream lists, and the stop names those. A stop of the range itself would also take versions that come later,
 and a vendor's `>= 1.2.0` would then revoke the fixed release for good.
+
+## Measured
+
+On an idle machine with 32 cores, at the commit that added reports. That was before reports named their trees, and before a report after a quiet second was written at once.
+
+**The wait**, from `python -m bench.reports.waits --installs 8` on that commit and its parent, three times in turn. Each figure is the median of the runs' medians, with their range. The goal was 2%.
+
+| Packages | Install | Without (ms) | With reports (ms) | Change |
+|---|---|---|---|---|
+| 20 | On a fresh machine | 274 (261-316) | 278 (273-298) | 1% |
+| 20 | Warm, no agent | 285 (285-303) | 289 (257-319) | 2% |
+| 20 | Warm, with an agent | 54 (52-61) | 55 (50-59) | 2% |
+| 500 | On a fresh machine | 410 (373-420) | 407 (374-421) | -1% |
+| 500 | Warm, no agent | 340 (322-349) | 369 (353-371) | 9%: missed |
+| 500 | Warm, with an agent | 116 (109-127) | 132 (120-134) | 14%: missed |
+
+The runs differ by more than 2%, so the first four rows show only that there is no large cost. The last two are not profiled. Making and packing the list is the first suspect.
+
+**A mirror's CPU for an install**, from `python -m bench.reports.mirror_cpu`, is 24.8 ms (23.5-24.8) without reports and 25.0 ms (24.3-25.2) with them. The rounds' ratio is 1.02 (1.01-1.03), against a goal of 1.03.
+On a busy machine it was 1.06 (1.01-1.19). A report costs the same whatever the files' sizes, so with installs of a fiftieth of real sizes it was 6 to 7%.
+
+**An answer**, from `python -m bench.reports.query --rounds 2`: 40,000 machines, each with 10 installs a day for 30 days, and 12 mirrors on 16 cores. Each mirror has 2 million records in 456 MB.
+
+| Asked for | Machines | Rows | Seconds |
+|---|---|---|---|
+| A rare package | 2,399 | 2,439 | 3.5 (3.4-3.6) |
+| A list of 800 versions | 39,941 | 107,275 | 17.1 (16.7-17.4) |
+
+The run was cut off before a package that every machine has was timed. With all 12 mirrors on four cores of a busy machine the rare package took 9.7 s, and for the list 8 mirrors missed
+the default timeout of 30 s. That answer said that it was incomplete.

@@ -21,6 +21,7 @@ from keelmirror.wire.installs import InstallRecord, Report, pack
 
 DAYS, PROJECTS_EACH = 30, 3
 JOB = "https://ci.example.com/acme/service/actions/runs/"
+TREE = "npm:0123456789"
 LISTED = range(39_200, 40_000)  # the projects of the vendor's list
 _POPULARITY = [*accumulate(1 / (50 + at) for at in range(200_000))]
 
@@ -51,9 +52,7 @@ def _fill(daily: int, lists: int, folder: Path, machines: list[int]) -> tuple[se
             project = projects[machine][turn % PROJECTS_EACH]
             packages, is_listed = lockfile(number := project * changes + turn // daily // 3)
             place = f"runner-{machine}", f"/ci/service-{project}", f"{JOB}{turn}{machine}"
-            records.append(
-                InstallRecord(Report(*place, began, False, "npm", packages), "::1", "ci")
-            )
+            records.append(InstallRecord(Report(*place, began, False, TREE, packages), "::1", "ci"))
             rare.update([machine] * (number % 500 == 0))
             listed.update([machine] * is_listed)
         database.add(Moment(now, 0), records)
