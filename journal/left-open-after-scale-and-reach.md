@@ -1,0 +1,31 @@
+# Left open after the whole fleet's third run, deleting and reports
+
+The README lists the bugs that have a test. These have none yet, or are no more than a doubt.
+
+## Stops
+
+- A stop that comes in the middle of a build was tested for Cargo, which [missed it](bugs/cargo-links-crate-stopped-mid-build.md). Go, Maven and Gradle are untested.
+- The five serious issues about images, copies and streamed downloads each have a part that is only not built. Their files in [open](open/) say which.
+- An installed copy of a deleted version that records no digest passes `keel check` by its name. The check says so.
+
+## Speed that was lost, or is not shown
+
+- Install reports made a warm install of 500 packages 9% slower without an agent, and 14% with one ([the runs](install-reports.md#measured)). It is not profiled. Small real projects were also 35 to 115 ms slower than before, in runs that were not in turn.
+- Warm under `keel run`, the held-out projects went from 1.46 to 1.57 times their installer's time. The seconds fell, and the bare installers' fell more.
+- The 40 ms between a saturated mirror's handshakes [have shown no gain](a-saturated-mirrors-loop.md#results) in goodput. Nor have the agent's threaded handshakes, by themselves. Time both on a quiet machine, and delete what does not earn its lines.
+- The commands of a starved host do not get their turns in order, so some waited 90 s.
+
+## Smaller faults
+
+- A damaged `.crate` in the cache is never replaced.
+- `keel backup` counts freed bytes, and `keel import` says that deleted files "were here already".
+- `keel login` cannot give the scope `delete`, and a person whose token was withdrawn is not told to sign in again.
+- An upstream's image that upstream removes during the week after a prune is not brought back.
+- `keel deploy --apply`, run again after it was killed, does not name the machines to set up.
+- The developers' page shows a deleted copy whose bytes upstream has changed as "not admitted yet".
+- Replicas that started with 2 million versions on a very busy machine lost their links and held elections for two minutes. The cause is not known.
+- One branch of `cli/targets.py`, for a leader that cannot name a snapshot's builds, lost its test with the mixed clusters of older releases.
+
+## Checks that were not run
+
+328 of the 728 earlier outside checks ([the rest](outside-checks-in-0.6.md)), most of those about `keel run`, and `make matrix`. Intake now needs `cvss`, which is under the LGPL. The self-contained client does not have it.
