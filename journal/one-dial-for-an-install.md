@@ -49,3 +49,14 @@ The aim was to halve it, and that is **missed**. What stands in the way:
 ## Without the authority
 
 An install asks 16 mirrors for a newer beat, and no longer 120. In the fleet that cost 13 ms of CPU, and 70 ms of waiting for far mirrors' hints. Waiting less would miss a region that still has the authority, so it stays.
+
+## Frozen and slow mirrors, on an idle machine
+
+`target frozen` and `target slow`, three times in turn, each commit with its own harness. No run was saturated. Five of the six at 2787d8f7 began warm installs up to 0.06 s late.
+
+| p50 / p99 / slowest, ms | 2787d8f7 | bf6b80ab |
+|---|---|---|
+| `frozen` | 82 / 151 / 177; 75 / 131 / 155; 77 / 144 / 162 | 72 / 133 / 172; 65 / 125 / 138; 72 / 119 / 156 |
+| `slow` | 73 / 189 / 208; 74 / 219 / 295; 76 / 213 / 245 | 77 / 211 / 299; 71 / 192 / 260; 68 / 188 / 322 |
+
+Both medians of p99 meet their goals, 150 and 200 ms, and one run of `slow` does not. Neither gain is larger than the older code's range, and the slowest install of `slow` got slower.
