@@ -20,7 +20,8 @@ static const char LIST[] = "/etc/ld.so.preload", LIBRARY[] = "/keel-gate/restart
 
 struct call { uint32_t arch; int32_t number, kind, folder, path; };
 struct add_fd { uint64_t id; uint32_t flags, source, target, target_flags; };
-struct gate { int listener; Py_buffer calls; PyObject *ask; };
+struct noted { uint64_t last; struct seccomp_notif first; }; /* as in plain_loop.py */
+struct gate { int listener; Py_buffer calls, noted; PyObject *ask; };
 struct found { int fd, missing; struct stat status; char path[LONG_PATH]; };
 
 static struct table unshared = {0}, *table = &unshared;
@@ -269,12 +270,16 @@ static void choose_wakeups(struct gate *gate, int pid) {
 
 /* Until another thread has taken over, or nothing is left below the gate. */
 static void run(struct gate *gate) {
-    while (!receivers) {
+    static _Atomic int runs;
+    struct noted *noted = gate->noted.buf;
+    for (bool is_first = !runs++ && !noted->last; !receivers; is_first = false) {
         struct seccomp_notif paused = {0};
-        for (receivers++; ioctl(gate->listener, SECCOMP_IOCTL_NOTIF_RECV, &paused);) {
+        for (receivers++; ioctl(gate->listener, SECCOMP_IOCTL_NOTIF_RECV, is_first ? &noted->first : &paused);) {
             struct pollfd listener = {gate->listener, POLLIN, 0};
             if (poll(&listener, 1, -1) > 0 && listener.revents & (POLLHUP | POLLNVAL)) return;
         }
+        if (is_first) paused = noted->first;
+        noted->last = paused.id;
         received++;
         receivers--;
         choose_wakeups(gate, paused.pid);
@@ -292,11 +297,11 @@ static void run(struct gate *gate) {
 
 static PyObject *serve(PyObject *module, PyObject *arguments) {
     struct gate gate;
-    if (!PyArg_ParseTuple(arguments, "iy*O", &gate.listener, &gate.calls, &gate.ask)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "iy*Ow*", &gate.listener, &gate.calls, &gate.ask, &gate.noted)) return NULL;
     Py_BEGIN_ALLOW_THREADS
-    run(&gate);
+    if (gate.noted.len == sizeof(struct noted)) run(&gate);
     Py_END_ALLOW_THREADS
-    PyBuffer_Release(&gate.calls);
+    PyBuffer_Release(&gate.calls), PyBuffer_Release(&gate.noted);
     Py_RETURN_NONE;
 }
 

@@ -73,12 +73,17 @@ class Loop:
     def judges(self, judges: list[Judge]) -> None:
         self._judges, table.has_one_judge = judges, len(judges) == 1
 
-    def start(self, listener: int) -> None:
+    def start(self, listener: int, noted: memoryview | None = None) -> None:
         calls = b"".join(plain.CALL.pack(*it) for it in kernel.paused_calls(os.uname().machine))
         first = self.judges[0]
         table.prepare(first.magics, first.named, first.held, first.made_at)
         built.progress()
-        self._arguments = listener, calls, self._ask
+        self._arguments = (
+            listener,
+            calls,
+            self._ask,
+            noted or memoryview(bytearray(plain.NOTED_BYTES)),
+        )
         _thread.start_new_thread(self._serve, ())
         _thread.start_new_thread(self._replace_held_up_threads, ())
 

@@ -5,6 +5,7 @@ It shares no table, so every call is paused, and every new folder is asked about
 
 from __future__ import annotations
 
+import _thread
 import ctypes
 import errno
 import fcntl
@@ -44,6 +45,8 @@ MAGICS, NEVER = 16, 2**63 - 1
 
 _PAUSED, _REPLY = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _RECEIVE, _SEND, _ADD_FD = 0xC0502100, 0xC0182101, 0x40182103
+NOTED_BYTES, _first_run = 8 + _PAUSED.size, _thread.allocate_lock()
+_EARLIER_CALLS, _LATER_CALLS = 100_000, 1000  # than the last one that a killed gate has noted
 _SET_FLAGS, _WAKE_ON_THIS_CORE = 0x40082104, 1
 _GO_ON, _WORKING_FOLDER, _OPENAT2, _PAGE, _PATH_MAX = 1, -100, 437, 4096, 4096
 _PLACE = os.O_PATH | os.O_CLOEXEC
@@ -109,7 +112,26 @@ def progress() -> tuple[int, int]:
     return _received, len(_receivers)
 
 
-def serve(listener: int, calls: bytes, ask: Callable[[int, int, bytes, int], int]) -> None:
+def interrupt_unanswered(listener: int, noted: memoryview) -> None:
+    """The calls that a killed gate had received. Nobody can read them again, so they get EINTR.
+
+    The kernel numbers calls in turn, and takes an answer only for one that has been received.
+    """
+    last = int.from_bytes(noted[:8], "little") or int.from_bytes(noted[8:16], "little")
+    noted[:8] = last.to_bytes(8, "little")
+    for call in range(last - _EARLIER_CALLS, last + _LATER_CALLS):
+        try:  # noqa: SIM105 (contextlib is slow to import)
+            fcntl.ioctl(listener, _SEND, _REPLY.pack(call % 2**64, 0, -errno.EINTR, 0))
+        except OSError:
+            pass
+
+
+def serve(
+    listener: int, calls: bytes, ask: Callable[[int, int, bytes, int], int], noted: memoryview
+) -> None:
+    """`noted` gets the last call's number. The kernel itself writes the first call after that,
+    since a kill can come before the next instruction.
+    """
     global _received
     gate, waiting = _Gate(listener, calls, ask), select.poll()
     waiting.register(listener, select.POLLIN)
@@ -117,8 +139,9 @@ def serve(listener: int, calls: bytes, ask: Callable[[int, int, bytes, int], int
         fcntl.ioctl(listener, _SET_FLAGS, _WAKE_ON_THIS_CORE)
     except OSError:
         pass
+    is_first = _first_run.acquire(blocking=False) and not any(noted)
     while not _receivers:
-        paused = bytearray(_PAUSED.size)
+        paused, is_first = noted[8:] if is_first else memoryview(bytearray(_PAUSED.size)), False
         _receivers.append(None)
         while True:
             try:
@@ -127,6 +150,7 @@ def serve(listener: int, calls: bytes, ask: Callable[[int, int, bytes, int], int
             except OSError:
                 if waiting.poll()[0][1] & (select.POLLHUP | select.POLLNVAL):
                     return
+        noted[:8] = paused[:8]
         _received += 1
         _receivers.pop()
         call, pid, _, number, arch, _, *arguments = _PAUSED.unpack(paused)

@@ -12,6 +12,7 @@ Both end with the last process below the gate.
 from __future__ import annotations
 
 import _thread
+import mmap
 import os
 import select
 import struct
@@ -24,7 +25,7 @@ if __name__ == "__main__":
 from keelmirror.gate import below, kernel, outside, starting
 from keelmirror.gate.below import Channel
 from keelmirror.gate.loop import Loop
-from keelmirror.gate.plain_loop import peek
+from keelmirror.gate.plain_loop import NOTED_BYTES, interrupt_unanswered, peek
 from keelmirror.gate.process import GateProcess, cluster_of, could_not_judge, let_go_of_caller
 from keelmirror.gate.restoring import make_judge
 from keelmirror.gate.shell_judge import ShellJudge
@@ -53,8 +54,8 @@ class ShellGate(GateProcess):
         self._running.append(judge)
         self._loop.judges = [judge]
 
-    def serve(self, listener: int) -> None:
-        self._loop.start(listener)
+    def serve(self, listener: int, noted: memoryview) -> None:
+        self._loop.start(listener, noted)
         (unused := select.poll()).register(listener, 0)
         unused.poll()
         self._tell("ended")
@@ -111,7 +112,7 @@ def be_gate(shell: int, line: socket.socket, stand_in: Channel | None) -> None:
             reported.acquire()
             _thread.start_new_thread(_end_with_stand_in, (stand_in, shell, reported))
         _thread.start_new_thread(_reap, (stand_in, shell, reported))
-        gate.serve(keeper.listener)
+        gate.serve(keeper.listener, keeper.noted)
         reported.acquire()
     except kernel.NoGate as error:
         print(f"keel: there is no gate here: {error}", file=sys.stderr, flush=True)
@@ -120,7 +121,8 @@ def be_gate(shell: int, line: socket.socket, stand_in: Channel | None) -> None:
 
 
 class Keeper:
-    listener = -1
+    def __init__(self) -> None:
+        self.listener, self.noted = -1, memoryview(mmap.mmap(-1, NOTED_BYTES))
 
     def fork(self) -> Channel | None:
         """The gate's line to it. None in the keeper itself."""
@@ -148,6 +150,7 @@ class Keeper:
                 os._exit(0)
             else:
                 self._gate.close()
+                interrupt_unanswered(self.listener, self.noted)
                 if to_keeper := self.fork():
                     return to_keeper
 
