@@ -56,6 +56,16 @@ only wrong manifests, and a mark for each 256th of the catalog. This replaces th
 We expected the new manifest to be enough. But a client keeps a proved entry until a record doubts its digest, and a changed manifest is no doubt. So the leader also writes the digest's leaf of holds, with none in it, which every
 release already counts as one. The agent had kept what a file bundles by its digest alone, and now goes by the manifest too.
 
+That pass left out what was imported or published here, since intake's token may change nothing of the company's own, and a manifest also has the dependencies. So a repacked tarball that 0.3.0 had imported outlived its original's stop.
+
+| Option | |
+|---|---|
+| Intake sends a corrected manifest, and the leader checks that it only names more | The leader's rules would have to read and compare two blobs. Not built |
+| The leader opens the archives | Hostile archives would reach the process with the signing key. Not built |
+| **Intake only says that the manifest is short** | Chosen. The entry becomes like one that format 1 admitted unread, so every client opens the file itself. A false word costs clients that work, and changes nothing that they install |
+
+The op is new, so this second pass waits for format 6. `keel who` names such a file as one whose contents are not read. `test_a_copy_that_0_3_0_imported_is_stopped_with_the_original` failed without it.
+
 ## A false digest
 
 We tried the case that [the earlier entry](stopping-bytes-by-a-late-digest.md#what-is-left) had left: an upstream states the digest of a wheel that is published here only later, and its file is revoked. The publish is then refused for good

@@ -14,7 +14,7 @@ An index by those hashes would take about 500 MB for 3.4 million files, by arith
 
 - A feed's backlog is asked for at four requests a second, for the sake of upstream's terms. Until a project's turn, its hashes are unknown.
 - Hashes other than SHA-256 are matched only with upstreams' files that state the same kind.
-- Tarballs that were imported before 0.4.0 are not read again. Intake's token may change nothing that is published here, and a manifest has the dependencies. So the leader would have to read them itself, or check that a new manifest only names more bundled packages.
+- Tarballs that were imported before 0.4.0 are [read again by intake](../stopping-every-copy.md#tarballs-that-were-admitted-earlier) once format 6 has begun. A cluster without intake has no node that opens archives, and no feed either.
 
 ## A second engineer's check
 

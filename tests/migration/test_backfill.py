@@ -15,6 +15,7 @@ from tests.support.cluster import eventually
 from tests.support.odd_tarballs import END, member, odd_tarballs, package_json
 from tests.support.packages import npm_tarball
 from tests.support.released import RELEASE_0_3_0, released_keel
+from tests.support.upstream import running_upstream
 
 
 def entries(site, names):
@@ -95,3 +96,27 @@ def test_a_copy_that_0_3_0_admitted_is_stopped_with_the_original(
         eventually(lambda: answer(new, copy, home="warm").state == "revoked")
         assert answer(new, copy).state == "revoked"
         assert "read again" not in str(new.status()["warnings"])
+
+
+def test_a_copy_that_0_3_0_imported_is_stopped_with_the_original(
+    tmp_path_factory, tmp_path, releases
+):
+    program = released_keel(releases, RELEASE_0_3_0)
+    with (
+        old_cluster(tmp_path_factory, program, intake=True, mirrors=1) as site,
+        running_upstream(tmp_path_factory.mktemp("other")) as other,
+    ):
+        new, repacked = site.new, npm_tarball(tmp_path, "original", files={"a": "b"})
+        other.add_npm("copy", data=repacked.read_bytes())
+        (names := tmp_path / "names").write_text("copy\n")
+        site.old.keel("import", f"npm={other.url}/npm", "--names", names)
+        site.old.publish(npm_tarball(tmp_path / "own", "original"), npm_tarball(tmp_path, "plain"))
+        before = entries(site, ["plain"])
+        site.upgrade()
+        new.revoke("pkg:npm/original@1.0.0")
+        assert answer(new, "pkg:npm/copy@1.0.0", home="warm").state == "allowed"
+        site.finish_anyway()
+        eventually(lambda: answer(new, "pkg:npm/copy@1.0.0", home="warm").state == "revoked")
+        assert answer(new, "pkg:npm/copy@1.0.0").state == "revoked"
+        assert entries(site, ["plain"]) == before
+        assert answer(new, "pkg:npm/plain@1.0.0").state == "allowed"

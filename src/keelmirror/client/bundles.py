@@ -16,7 +16,7 @@ from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.verify.leaves import Blob, Entry
 
 _REMEMBERED = 100_000
-_by_digest: dict[tuple[bytes, Blob | None], list[Target]] = {}  # and by manifest, which can change
+_by_digest: dict[tuple[bytes, Blob | None], list[Target]] = {}
 
 
 class _Contents(Protocol):
@@ -30,11 +30,7 @@ class Fetching(Protocol):
 
 async def bundled_in(client: Fetching, entries: Iterable[Entry]) -> dict[Entry, list[Target]]:
     """For each of these allowed files that bundles anything. Refused if one cannot be read."""
-    known = {
-        entry: _by_digest.get((entry.digest, entry.manifest))
-        for entry in entries
-        if may_bundle(entry)
-    }
+    known = {entry: _by_digest.get(_key(entry)) for entry in entries if may_bundle(entry)}
     new = [entry for entry, targets in known.items() if targets is None]
     read = [entry for entry in new if not (_is_uninspected(entry) or entry.manifest_stopped)]
     blobs = await client.blobs_if_prompt(list({it.manifest for it in read if it.manifest})) or {}
@@ -52,10 +48,13 @@ async def bundled_in(client: Fetching, entries: Iterable[Entry]) -> dict[Entry, 
     if len(_by_digest) > _REMEMBERED:
         _by_digest.clear()
     for entry, manifest in manifests.items():
-        known[entry] = _by_digest[entry.digest, entry.manifest] = packages_inside(
-            entry.ecosystem, manifest
-        )
+        known[entry] = _by_digest[_key(entry)] = packages_inside(entry.ecosystem, manifest)
     return {entry: targets for entry, targets in known.items() if targets}
+
+
+def _key(entry: Entry) -> tuple[bytes, Blob | None]:
+    """With the manifest that is believed, which can change."""
+    return entry.digest, None if _is_uninspected(entry) else entry.manifest
 
 
 async def _is_deleted(client: Fetching, entry: Entry) -> bool:

@@ -1,4 +1,4 @@
-"""Reading again, once, the npm tarballs that earlier releases admitted.
+"""Reading again, once, the npm tarballs that earlier releases admitted or published.
 
 Their manifests may not name what they bundle, or the release that they are a repacked copy of, and
 a stop of those reaches a tarball only by its manifest.
@@ -22,23 +22,25 @@ from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.saving import Saver
 from keelmirror.intake.work import ProcessPool
 from keelmirror.node.time_slices import TimeSlicer
-from keelmirror.verify.leaves import Blob, Entry, State
+from keelmirror.verify.leaves import Blob, Entry, Project, State
 from keelmirror.verify.seals import FEED_SETTINGS
 from keelmirror.wire.http import Caller
-from keelmirror.wire.writes import AnyOp, FeedRead, Inspected, Take
+from keelmirror.wire.writes import AnyOp, FeedRead, Inspected, Misdescribed, Take
 
 log = logging.getLogger(__name__)
 
-CATALOG_FORMAT = 4  # whose leaders make clients prove a file again when its manifest changes
+# Each kind of file, and the first format of the catalog whose leaders can correct one.
+UPSTREAMS, PUBLISHED = 1, 2
+CATALOG_FORMATS = {UPSTREAMS: 4, PUBLISHED: 6}
 BATCH = 200  # files in one write, since every version goes out to every client
 PAUSE_SECONDS = 0.05  # after each file
 LOOK_SECONDS = 1
 MAX_RETRY_SECONDS = 600
 
 
-def _mark(prefix: bytes) -> FeedRead:
-    """Says that the files under a prefix of keys have been read."""
-    return FeedRead(sha256(b"tarballs read again, 1:" + prefix).hexdigest())
+def _mark(prefix: bytes, kind: int = UPSTREAMS) -> FeedRead:
+    """Says that the files of a kind under a prefix of keys have been read."""
+    return FeedRead(sha256(b"tarballs read again, %d:%b" % (kind, prefix)).hexdigest())
 
 
 class BundleBackfill:
@@ -59,14 +61,20 @@ class BundleBackfill:
         self._manifests: dict[Blob, bytes] = {}
         self._unsaved = 0  # files that have been read since the last write
         self._left: dict[bytes, list[Entry]] = {}  # that have failed, by prefix
+        self._kinds: set[int] = set()  # that this pass reads
 
     async def run(self) -> None:
-        while self._signed_catalog.view().format < CATALOG_FORMAT:
-            await asyncio.sleep(LOOK_SECONDS)
-        if self._is_read(b""):
-            return
+        unread = {it for it in CATALOG_FORMATS if not self._is_read(b"", it)}
+        while unread:
+            begun = self._signed_catalog.view().format
+            self._kinds = {it for it in unread if CATALOG_FORMATS[it] <= begun}
+            await (self._pass() if self._kinds else asyncio.sleep(LOOK_SECONDS))
+            unread -= self._kinds
+
+    async def _pass(self) -> None:
         for prefix in (bytes([it]) for it in range(256)):
-            if not self._is_read(prefix) and (files := await self._files(prefix)):
+            is_read = all(self._is_read(prefix, it) for it in self._kinds)
+            if not is_read and (files := await self._files(prefix)):
                 await self._read_all(prefix, files)
         pause = LOOK_SECONDS
         while self._left:
@@ -74,29 +82,33 @@ class BundleBackfill:
             await asyncio.sleep(pause := min(2 * pause, MAX_RETRY_SECONDS))
             for prefix in list(self._left):
                 await self._read_all(prefix, self._left.pop(prefix))
-        self._ops = [*(it for it in self._ops if type(it) is not FeedRead), _mark(b"")]
+        self._ops = [*(it for it in self._ops if type(it) is not FeedRead), *self._marks(b"")]
         await self._save()
         self._memory.trouble("backfill", "")
 
-    def _is_read(self, prefix: bytes) -> bool:
-        return bool(self._signed_catalog.view().setting(FEED_SETTINGS, _mark(prefix).feed))
+    def _is_read(self, prefix: bytes, kind: int) -> bool:
+        return bool(self._signed_catalog.view().setting(FEED_SETTINGS, _mark(prefix, kind).feed))
+
+    def _marks(self, prefix: bytes) -> list[FeedRead]:
+        return [_mark(prefix, it) for it in self._kinds]
 
     async def _files(self, prefix: bytes) -> list[Entry]:
         found, pace = [], TimeSlicer()
         for _, leaf in self._signed_catalog.view().leaves(prefix):
-            if type(leaf) is Entry and self._source_of(leaf) is not None:
+            if type(leaf) is Entry and self._project_of(leaf):
                 found.append(leaf)
             if pace.due():
                 await pace.rest()
         return found
 
-    def _source_of(self, entry: Entry) -> str | None:
-        """The upstream that a file was admitted from, if it is one to be read."""
+    def _project_of(self, entry: Entry) -> Project | None:
+        """If the file is one to be read. One beside an upstream's is too recent to need it."""
         admitted = entry.state in (State.ALLOWED, State.HELD) and not entry.manifest_stopped
-        if not (admitted and ecosystem(entry.ecosystem).bundles):
+        if not (admitted and ecosystem(entry.ecosystem).bundles) or entry.is_own:
             return None
         project = self._reconciler.project(Target.of(entry))
-        return project.source if project and project.upstream else None
+        kind = UPSTREAMS if project and project.upstream else PUBLISHED
+        return project if kind in self._kinds else None
 
     async def _read_all(self, prefix: bytes, files: list[Entry]) -> None:
         for file in files:
@@ -114,7 +126,7 @@ class BundleBackfill:
                 if not self._left:
                     self._warn(f"{prefix[0] / 256:.0%} are done")
         if prefix not in self._left:
-            self._ops.append(_mark(prefix))
+            self._ops += self._marks(prefix)
 
     def _warn(self, detail: str) -> None:
         text = "admitted npm tarballs are yet to be read again, and may be copies of stopped ones"
@@ -133,7 +145,7 @@ class BundleBackfill:
 
     async def _read(self, file: Target) -> None:
         entry = self._reconciler.known(file).entries.get(file.filename or "")
-        if not entry or (source := self._source_of(entry)) is None:
+        if not entry or not (project := self._project_of(entry)):
             return
         path, manifest = self._spool / os.urandom(12).hex(), b""
         try:
@@ -147,10 +159,12 @@ class BundleBackfill:
         if isinstance(right, str):
             text = f"{file.release} was admitted by an earlier release, and {right}"
             self._memory.alert(f"uninspected {file}", text)
+        elif not project.upstream:
+            self._ops += [Misdescribed(str(file), entry.digest)] * bool(right)
         elif right:
             found, blob = decode_manifest(right), Blob.of(right)
             new = replace(entry, manifest=blob, bundles=bool(found.bundled or found.carried))
-            take = Take(replace(new, inspected=True), source, again=True)
+            take = Take(replace(new, inspected=True), project.source, again=True)
             await self._saver.save([take], {blob: right})  # alone, as it may be refused
         elif not entry.inspected:
             self._ops.append(Inspected(str(file), entry.digest))

@@ -285,6 +285,14 @@ class Inspected(Op, frozen=True):
     digest: bytes  # of the bytes that were read
 
 
+class Misdescribed(Inspected, frozen=True):
+    """Record that a published file's manifest leaves out something that it bundles or is a copy
+    of. Clients then read the file itself, so intake has no say in what is published here.
+    """
+
+    new_feature = "reading published files again"
+
+
 class Announce(Op, frozen=True):
     """Record an intake node's key and upstreams, for clients."""
 
@@ -340,6 +348,7 @@ IntakeOp = (
     | FeedRead
     | Compared
     | Inspected
+    | Misdescribed
 )
 AnyOp = (
     Publish

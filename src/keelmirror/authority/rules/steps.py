@@ -156,6 +156,7 @@ class RemovalStep(NamedTuple):
 class InspectedStep(NamedTuple):
     target: Target
     digest: bytes
+    is_exact: bool  # whether its manifest names all that it bundles
 
 
 class RevealStep(NamedTuple):
@@ -338,7 +339,7 @@ def _from_upstream(op: writes.IntakeOp, grant: Grant) -> Step:
     if isinstance(op, writes.Inspected):
         if (target := parse_target(op.target)).filename is None:
             raise KeelError(f"{target} is no file")
-        return InspectedStep(target, op.digest)
+        return InspectedStep(target, op.digest, type(op) is writes.Inspected)
     if isinstance(op, writes.Removal):
         if (target := parse_target(op.target)).version is None:
             raise KeelError(f"{target} is no version and no file")

@@ -76,6 +76,9 @@ def take(plan: Overlay, step: IntakeStep, now: int) -> None:
         if known and not _is_listed(plan, step, known):
             _stop_unlisted(plan, step)
         return
+    if isinstance(step, InspectedStep) and not step.is_exact:
+        _note_misdescribed(plan, step)
+        return
     if known and not known.upstream and not isinstance(step, AdviseStep):
         return
     if isinstance(step, InspectedStep):
@@ -260,6 +263,15 @@ def _note_inspected(plan: Overlay, step: InspectedStep) -> None:
     for key, entry in plan.files_of(step.target):
         if entry.digest == step.digest and entry.state is not State.SEEN:
             plan.put(key, replace(entry, inspected=True))
+
+
+def _note_misdescribed(plan: Overlay, step: InspectedStep) -> None:
+    """It becomes like a file that format 1 admitted unread. Each of those has an origin."""
+    for key, entry in plan.files_of(step.target):
+        if entry.digest == step.digest and entry.has_bytes:
+            origin = entry.origin or f"sha256:{entry.digest[:16].hex()}"
+            if plan.put(key, replace(entry, origin=origin, inspected=False, bundles=False)):
+                plan.doubt(entry.digest)
 
 
 def _describe(plan: Overlay, step: DescribeStep, key: bytes, project: Project) -> None:
