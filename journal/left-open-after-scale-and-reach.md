@@ -18,8 +18,8 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 ## Smaller faults
 
 - A damaged `.crate` in the cache is never replaced.
-- `keel backup` counts freed bytes, and `keel import` says that deleted files "were here already".
-- `keel login` cannot give the scope `delete`, and a person whose token was withdrawn is not told to sign in again.
+- The bytes that `keel backup` reports include the holes that freed files have left in its packs.
+- `keel login` cannot give the scope `delete`.
 - An upstream's image that upstream removes during the week after a prune is not brought back.
 - `keel deploy --apply`, run again after it was killed, does not name the machines to set up.
 - The developers' page shows a deleted copy whose bytes upstream has changed as "not admitted yet".

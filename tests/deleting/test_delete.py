@@ -151,3 +151,12 @@ def test_beyond_the_limit_it_takes_a_second_person(cluster):
     assert is_deleted(cluster, others[1])
     assert cluster.revoke("pkg:pypi/many@4", "pkg:pypi/many@5")["changed"] == 2
     assert "revoked" in fetch(cluster, "pkg:pypi/many@4", code=3).stderr
+
+
+def test_an_import_says_what_stays_deleted(site, tmp_path):
+    for version in ("1.0.0", "2.0.0"):
+        npm_tarball(tmp_path, "@acme/moved", version)
+    site.keel("import", tmp_path)
+    delete(site, target := "pkg:npm/%40acme/moved@1.0.0")
+    assert "1 stay deleted" in site.keel("import", tmp_path).stdout
+    assert is_deleted(site, target)

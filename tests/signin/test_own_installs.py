@@ -55,7 +55,8 @@ def test_installs_follow_the_sign_in_from_its_start_to_its_end(laptop, new_page,
     eventually(lambda: "person:ana@example.com" in cluster.keel("who", "pkg:pypi/own-b").stdout)
 
     cluster.keel("token", "withdraw", "-y", "person:ana@example.com", "--dir", cluster.folder)
-    assert "was withdrawn" in laptop.keel(*fetch, "pkg:pypi/own-d@1.0", code=1).stderr
+    said = laptop.keel(*fetch, "pkg:pypi/own-d@1.0", code=1).stderr
+    assert "was withdrawn" in said and "`keel login`" in said
     laptop.person(new_page(), "bo", "--device", groups=["web"])
     laptop.keel("run", "--", *pip(tmp_path / "got", "own-d"))  # by the agent that still runs
     laptop.keel("logout")

@@ -76,6 +76,9 @@ def import_(
     if len(report.notes) > SHOWN:
         note("keel: and more: --json lists them all")
     summary = f"Imported {count(report.imported, 'file')}; {report.present:,} were here already."
+    if report.deleted:
+        fields["deleted"] = report.deleted
+        summary += f" Of those, {report.deleted:,} stay deleted: `keel publish` puts one back."
     if tags := report.absent_tags:
         fields["absent_tags"] = tags
         shown = ", ".join(tags[:SHOWN])

@@ -52,6 +52,7 @@ _Made = list[tuple[InspectedArchive, Path | bytes]]
 class Report:
     imported: int = 0
     present: int = 0
+    deleted: int = 0  # of those
     problems: list[str] = field(default_factory=list)
     absent_tags: list[str] = field(default_factory=list)  # that may have been deleted here
     notes: list[str] = field(default_factory=list)  # about names that upstream has too
@@ -101,6 +102,7 @@ class Importer:
 
     def _skip(self, entry: Entry) -> None:
         self.report.present += 1
+        self.report.deleted += bool(entry.deletion)
         self._advance(1, entry.size)
 
     async def _lost(self, entries: Sequence[Entry]) -> set[Blob]:
@@ -165,7 +167,7 @@ class Importer:
                 same = there[at] and package.entry.blob not in lost
                 # An upstream's file is for the authority to refuse: its name would stay public.
                 if same and (there[at][0].is_own or await self._is_internal(file.whole)):
-                    return self._skip(package.entry)
+                    return self._skip(there[at][0])
                 return await self._publish(package, content)
 
         read = await self._read(paths)

@@ -71,6 +71,7 @@ class Outcomes:
             cause = max(causes, key=lambda it: bool(it) * causes[it])
             if cause in ("", NO_TOKEN):
                 cause = "it is wrong, has expired, or was withdrawn"
+                cause += "\nnext: if it is from `keel login`, run that again"
                 raise KeelError(f"no mirror accepts the configured token: {cause}")
             raise KeelError(inert(f"cannot read from any mirror: {cause}"))
         errors = {place: error for place, error in self.results.items() if error}
