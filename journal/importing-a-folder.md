@@ -17,3 +17,5 @@ With 30,000 files, three replicas and a mirror in memory, on 14 cores of a separ
 
 **The goal is missed.** It allows 200 µs a file, which the leader alone exceeds, with a flat profile. The command's main process needs as much: a quarter to find the files, and about a third to prove which are there already.
 So a repeated import, which leaves the leader idle, is no faster. Reading takes 430 µs in six workers, and is not the limit. It would take several importing processes, and a leader that plans in several.
+
+A later profile of the command's main process, at 2,640 files a second, found no one cost to remove either. Of 1,613 samples, finding the files had 232, proving which are there 223, reading and sending their bytes 202, and taking the workers' results 116. Nothing was changed.
