@@ -8,7 +8,7 @@ Nothing could be deleted. Revoking was the only way to free a disk, and a revoca
 
 It was written before the code.
 
-1. **A deletion changes the state of a name, and never of bytes.** The entry stays for good, with its name, digest and holds. It leaves listings, and fetching it gives exit 5. Stops mark it as they mark any file, and an installed copy is judged as if nothing had been deleted.
+1. **A deletion changes the state of a name, and never of bytes.** The entry stays for good, with its name, digest and holds. It leaves listings, and fetching it gives exit 5. Stops mark it as they mark any file, and an installed copy is judged as if nothing had been deleted. One that records no digest [can no longer be compared](bugs/check-passes-other-code-of-deleted-version.md), and so is unknown.
 2. **Bytes are destroyed only by a second write of the leader's**, once the deletion is older than `keep-deleted` (a week), and only if no other entry needs them. Until that write they are replicated, repaired and backed up like any others, and `keel delete --undo` brings the file back. No node erases by its own clock.
 3. **A deleted name takes only its own bytes**, before or after that write, and a version whose files are all deleted takes no new file. The project stays its owner's. An upstream's file stays listed, and is admitted again only with the same digest.
 4. **The leader decides what is spared as it saves**, and not when the command looked: a manifest that an index still has, a version that has gained a file, and for `prune` what a tag points to or upstream has removed. A layer goes with the last image that has it.

@@ -6,7 +6,6 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 
 - A stop that comes in the middle of a build was tested for Cargo, which [missed it](bugs/cargo-links-crate-stopped-mid-build.md). Go, Maven and Gradle are untested.
 - The five serious issues about images, copies and streamed downloads each have a part that is only not built. Their files in [open](open/) say which.
-- An installed copy of a deleted version that records no digest passes `keel check` by its name. The check says so.
 
 ## Speed that was lost, or is not shown
 

@@ -102,3 +102,9 @@ Another engineer has checked them. The deep folder's ordinary work is asserted i
 | `test_a_file_whose_path_is_too_long_to_judge_is_refused_with_the_reason` in tests/gate/test_loop.py | It asserted [the bug](bugs/run-very-deep-folder-is-denied.md). It now also makes a `node_modules` there, and expects the same refusal |
 | The two tests of `run-documented-refusals` in tests/known_bugs/test_run.py | Removed. Those in test_valid_work.py have the same two installs |
 | The test of `shared-hung-folder-stalls-agent` in tests/known_bugs | It makes room, since erasing is fixed. That is now in tests/client/test_slow_shared_folder.py |
+
+## A copy of a deleted version
+
+| Test | What has changed |
+|---|---|
+| `test_a_python_package_runs_and_passes_the_check_until_it_is_stopped` in tests/deleting/test_installed_copies.py | It asserted [the bug](bugs/check-passes-other-code-of-deleted-version.md). As `test_a_python_package_runs_until_it_is_stopped` it expects exit 1, and 0 with the option. The rest is unchanged |

@@ -1,6 +1,7 @@
 """A deletion is no stop: what is installed runs on, until a stop comes."""
 
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -18,9 +19,7 @@ def delete_for_good(site, *targets):
 
 
 @pytest.mark.parametrize("stop", ["name", "digest", "advisory"])
-def test_a_python_package_runs_and_passes_the_check_until_it_is_stopped(
-    site, upstream, tmp_path, stop
-):
+def test_a_python_package_runs_until_it_is_stopped(site, upstream, tmp_path, stop):
     name = f"by{stop}"
     if stop == "advisory":
         digest = upstream.add_python(name)["hashes"]["sha256"]
@@ -35,7 +34,8 @@ def test_a_python_package_runs_and_passes_the_check_until_it_is_stopped(
     for home in (None, "fresh"):
         site.keel("run", "--", python, "-c", f"import {name}", home=home)
     if stop != "advisory":  # a check would have that admitted again
-        assert "judged only by its name" in site.keel("check", tmp_path / "venv").stdout
+        assert "was deleted" in site.keel("check", tmp_path / "venv", code=1).stderr
+        site.keel("check", "--allow-unknown-files", tmp_path / "venv")
 
     if stop == "advisory":
         upstream.advisories.append(advisory("MAL-1", "PyPI", name, ["1.0"]))
@@ -46,7 +46,26 @@ def test_a_python_package_runs_and_passes_the_check_until_it_is_stopped(
     site.keel("run", "--", python, "-c", f"import {name}", code=3)
 
 
-def test_so_does_a_tree_of_npm_until_what_it_bundles_is_stopped(site, tmp_path):
+def test_a_deletion_lets_no_other_code_pass_under_that_name(site, tmp_path):
+    site.publish(listed := wheel(tmp_path, "edited"))
+    python = tmp_path / "venv/bin/python"
+    run([sys.executable, "-m", "venv", "--without-pip", tmp_path / "venv"])
+    links = "--no-index", "--find-links", listed.parent
+    run([sys.executable, "-m", "pip", "--python", python, "install", *links, "edited"])
+    site.keel("check", tmp_path / "venv")
+    module = run([python, "-c", "import edited; print(edited.__file__)"]).stdout.strip()
+    Path(module).write_text("OTHER_CODE = True\n")
+    site.keel("check", tmp_path / "venv", code=1)
+
+    delete(site, "pkg:pypi/edited@1.0")
+    site.keel("check", tmp_path / "venv", code=1)
+    site.publish(wheel(tmp_path, "beside"))
+    (tmp_path / "requirements.txt").write_text("beside==1.0\n")
+    words = "install", "-r", "requirements.txt", "--python", python
+    assert "was deleted" in site.keel(*words, cwd=tmp_path, code=5).stderr
+
+
+def test_a_tree_of_npm_runs_until_what_it_bundles_is_stopped(site, tmp_path):
     inner = npm_tarball(tmp_path, "inner")
     outer = npm_tarball(tmp_path, "outer", bundled={"inner": "1.0.0"})
     site.publish(inner, outer)

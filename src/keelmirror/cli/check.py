@@ -18,7 +18,7 @@ from keelmirror.ecosystems.pins import Holding, Skipped, Uncompared, Unread
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused, UsageError
 from keelmirror.install.known_stops import known_stops
-from keelmirror.install.origins import Origins
+from keelmirror.install.origins import DELETED, Origins
 from keelmirror.toolchains.search import SearchResult, search
 
 SHOWN = 5  # findings or causes for one path, and paths for one cause
@@ -77,14 +77,11 @@ def check(
         async with Client(config, home_path(), timeout=timeout) as client:
             await client.refresh(current=True)
             outage, locked, unknown = None, LockedFiles(client, survey), []
+            origins = Origins(client, home_path())
             try:
                 await locked.tie()
                 await locked.resolve()
-                origins = Origins(client, home_path())
                 unknown = await origins.unknown_among(survey.packages)
-                for it in origins.uncompared:
-                    cause = f"{it.pin.release} was deleted, so it is judged only by its name"
-                    survey.skipped.append(Skipped(it.place, cause))
             except Refused as error:
                 outage = error
             await locked.add_needed_files()
@@ -99,7 +96,10 @@ def check(
             if outage and not found:  # a finding needs no upstream, but an all-clear does
                 raise outage
             stopped = {it.pin.release for it in found}
-            locked.note_unknown(it for it in unknown if it.pin.release not in stopped)
+            unknown = [it for it in unknown if it.pin.release not in stopped]
+            locked.note_unknown(it for it in unknown if it not in origins.deleted)
+            for it in filter(origins.deleted.__contains__, unknown):
+                survey.skipped.append(Uncompared(it.place, f"{it.pin.release} {DELETED}"))
             await _remember(client, holdings, found)
             return found, (client.head if found and client.head else oldest).version
 

@@ -23,6 +23,7 @@ from keelmirror.verify.leaves import Entry, State
 from keelmirror.verify.verdict import is_stopped
 
 OPTION = "--allow-unknown-files"
+DELETED = "was deleted, so this copy cannot be compared with it"
 _ARCHIVES_KEPT, _FOLDERS_KEPT = 5000, 500
 _AT_ONCE = 8  # comparisons
 _Stamps = dict[bytes, tuple[int, int]]  # of the packages in one folder, by their names
@@ -53,8 +54,7 @@ class Origins:
         self._client, self._home = client, home
         # An upstream that has no list of its names is asked only for the projects in the first.
         self.may_send, self.unsent = set[Target](), set[Target]()
-        # Those that have passed by their names, since the files that they may be are deleted.
-        self.uncompared: list[InstalledPackage] = []
+        self.deleted = set[InstalledPackage]()  # unknown, and may be a deleted file's copy
 
     async def of_archive(self, archive: Holding, content: Path | None = None) -> Refusal | None:
         """`content` leads to its bytes, where its own path may not."""
@@ -98,10 +98,9 @@ class Origins:
                     return True
                 if await is_installed_from(self._client, package, origins):
                     return True
-            if package.pin.digests or all(it.standing is not State.DELETED for it in origins):
-                return False
-            self.uncompared.append(package)
-            return True
+            if not package.pin.digests and any(it.standing is State.DELETED for it in origins):
+                self.deleted.add(package)
+            return False
 
         work = [asyncio.create_task(is_listed(*it)) for it in zip(packages, listed, strict=True)]
         try:
@@ -129,7 +128,7 @@ class Origins:
             known[package.place.parent][_name(package)] = package.stamp
         for folder in {it.place.parent for it in new}:
             save_record(records[folder], known[folder], _FOLDERS_KEPT)
-        return [*refusals, *map(refusal_of, unknown)]
+        return [*refusals, *(refusal_of(it, deleted=it in self.deleted) for it in unknown)]
 
     def _record_of(self, folder: Path) -> Path:
         return self._home / "origins/installed" / fingerprint(os.fsencode(folder)).hex()
@@ -190,8 +189,9 @@ class Origins:
         }
 
 
-def refusal_of(package: InstalledPackage) -> Refusal:
-    why = f"no file of the catalog has its code; it is in {package.place.parent}"
+def refusal_of(package: InstalledPackage, *, deleted: bool = False) -> Refusal:
+    why = f"it {DELETED}" if deleted else "no file of the catalog has its code"
+    why += f"; it is in {package.place.parent}"
     step = f"uninstall it and install it under keel, publish its archive, or pass {OPTION}"
     return Refusal(str(package.pin.release), Cause.UNLISTED, "unlisted", why, step)
 
