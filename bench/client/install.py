@@ -101,7 +101,8 @@ async def install(
             first = begun.head_start.task if begun.head_start else begun.looking
             await asyncio.wait([first], timeout=reading)
         await client.upstream.addresses()
-        head = await client.deliver(targets, receiver, begun)
+        head = (await client.deliver(targets, receiver, begun)).allowed_by
+        assert head
         result.version, result.dated = head.version, head.dated / 1000
     except Refused as refused:
         result.version, result.refusals = refused.version, refused.refusals

@@ -25,6 +25,7 @@ from keelmirror.install.trees.pypi.building import extract
 from keelmirror.verify.leaves import Entry
 from tests.support.cluster import eventually, running_cluster
 from tests.support.installing import lock
+from tests.support.late_stops import revoke_during
 from tests.support.packages import tar_bytes, wheel
 from tests.support.paths import MAX_AGE
 from tests.support.python_projects import PythonProject
@@ -515,6 +516,13 @@ def test_a_stop_during_a_build_leaves_the_tree_as_it_was(it, stopped):
         (it.project / "go").touch()
         assert victim in install.communicate()[1]
     assert install.returncode == 3 and not it.venv.exists()
+
+
+def test_a_builds_requirement_that_is_stopped_while_the_tree_is_finished_refuses_it(it):
+    it.publish(wheel(it.dist, it.name))
+    it.lock_project(requires=[it.name])
+    code, said = revoke_during("finishing", it, victim := f"pkg:pypi/{it.name}@1.0")
+    assert code == 3 and victim in said and not it.venv.exists(), said
 
 
 def test_a_build_may_outlast_the_timeout_and_the_beat(tmp_path):

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.js_projects import edited, running_site
+from tests.support.late_stops import revoke_during
 from tests.support.packages import npm_tarball, sdist, wheel
 from tests.support.python_projects import SITE, PythonProject
 from tests.support.pythons import sha256
@@ -254,3 +255,16 @@ def test_a_revoked_package_that_pdm_keeps_outside_of_an_environment_does_not_pas
     it.keel("install")
     it.revoke()
     assert it.victim in it.keel("install", code=3).stderr
+
+
+@pytest.mark.parametrize(
+    ("stopped", "code", "left"),
+    [("new", 3, ["old"]), ("old", 0, ["new"]), ("other", 0, ["new", "old"])],
+)
+def test_a_stop_counts_that_comes_while_what_stays_is_compared(it, stopped, code, left):
+    it.publish(*(wheel(it.dist, it.name + name) for name in ("new", "old", "other")))
+    it.plain(sys.executable, "-m", "venv", "--without-pip", it.venv)
+    it.plain("pip", "--python", it.venv, "install", "--no-index", "-f", it.dist, f"{it.name}old")
+    it.require(f"{it.name}new==1.0")
+    ended, said = revoke_during("comparing", it, f"pkg:pypi/{it.name}{stopped}@1.0")
+    assert (ended, it.installed()) == (code, [f"{it.name}{name}-1.0" for name in left]), said

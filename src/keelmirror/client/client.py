@@ -327,9 +327,9 @@ class Client:
 
     async def deliver(
         self, targets: Sequence[Target], receiver: Receiver, begun: Beginning | None = None
-    ) -> Statement:
+    ) -> FinalCheck:
         """Hand a receiver verified files as they arrive, and end with one verdict on all of them
-        and on what they bundle. Returns the beat that allows them, or raises Refused.
+        and on what they bundle. Returns the check that has allowed them, or raises Refused.
         """
         since, located, looking, install, start = begun or self.begin()
         await located
@@ -345,7 +345,8 @@ class Client:
             downloads.expected = expected
             files = (await self._release(lookup, from_upstream=True)).files
             lookup.downloads = None
-            return await self._final_check(lookup, files).run(receiver.prepare(files), looking)
+            await (check := self._final_check(lookup, files)).run(receiver.prepare(files), looking)
+            return check
         except Refused:
             receiver.erase(lookup.revoked())
             raise

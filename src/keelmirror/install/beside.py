@@ -61,11 +61,6 @@ class Beside:
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
 
-    async def judge_used(self) -> None:
-        """Once the builds have ended."""
-        if self.used:
-            await self.client.allowed([*self.used])
-
     def close(self) -> None:
         self._removing.shutdown(cancel_futures=True)
         while self._folders:

@@ -40,6 +40,7 @@ from keelmirror.install.trees.layout import (
     Unsupported,
 )
 from keelmirror.install.unlisted import require_known
+from keelmirror.install.verdict import last_verdict
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry
 
@@ -89,8 +90,7 @@ async def install(
     begun, earlier = begun or client.begin(), Installed([], [])
     warnings: list[str] = []
 
-    async def judge_staying(holdings: Sequence[Holding]) -> None:
-        await require_clear(holdings)
+    async def know_staying(holdings: Sequence[Holding]) -> None:
         warnings.extend(await require_known(client, request, holdings, require_clear))
 
     if request.has_ended:
@@ -99,7 +99,8 @@ async def install(
             if holdings := await in_thread(LOCKFILES[name].left_installed, request):
                 try:
                     async with finding_leftovers(holdings, request, (), require_clear):
-                        await judge_staying(holdings)
+                        await require_clear(holdings)
+                        await know_staying(holdings)
                 except HasLeftovers as found:
                     return earlier._replace(leftovers=found.leftovers)
         return earlier._replace(warnings=warnings)
@@ -111,7 +112,7 @@ async def install(
                 request,
                 locks,
                 require_clear,
-                judge_staying,
+                know_staying,
                 show,
                 begun,
                 spares,
@@ -149,7 +150,7 @@ async def _attempt(
     request: InstallRequest,
     locks: TreeLocks,
     require_clear: RequireClear,
-    judge_staying: RequireClear,
+    know_staying: RequireClear,
     show: ShowProgress | None,
     begun: Beginning,
     spares: Spares | None,
@@ -176,8 +177,10 @@ async def _attempt(
                 and any(it.source for it in await client.upstream.addresses())
             ):
                 await move_names(client, request, request.requirements or fetching)
+            local, used = list[Holding](), set[Target]()  # archives, and what builds have had
             for layout in layouts:
                 if holdings := await in_thread(layout.local_archives):
+                    local += holdings
                     await _require_clear_archives(client, request.home, holdings, require_clear)
                     files = [it for it in holdings if os.path.isfile(it.path)]
                     await require_known(client, request, files, require_clear)
@@ -205,7 +208,7 @@ async def _attempt(
 
                 is_alone = len(trees) == 1 and not instead
                 beside = Beside(client, begun, store, request.relay, stager.progress, is_alone)
-                stager.last_requests.append(beside.judge_used)
+                used = beside.used
                 slow.callback(beside.close)
                 slow.callback(stager.close)  # which may be linking what was built
                 for tree in (it for it in trees if it.layout.builds):
@@ -213,7 +216,7 @@ async def _attempt(
             if show:
                 stack.callback(asyncio.create_task(_keep_showing(show, trees, stager)).cancel)
             try:
-                head = await client.deliver(stager.targets, stager, begun)
+                check = await client.deliver(stager.targets, stager, begun)
             except Refused as refused:
                 store.to_erase += await _stopped_in(store, client, refused, stager.entries)
                 if not (absent := _absent_optionals(refused, trees) - request.absent):
@@ -223,15 +226,31 @@ async def _attempt(
                 )
             allowed = (it.target for tree in trees for it in tree.archives)
             known_stops(request.home).update({}, cleared=allowed)
-            if holdings := [it for tree in trees for it in tree.layout.staying()]:
-                roots = [tree.layout.root for tree in trees]
-                async with finding_leftovers(holdings, request, roots, require_clear):
-                    await judge_staying(holdings)
+            staying = [it for tree in trees for it in tree.layout.staying()]
+            roots = [tree.layout.root for tree in trees]
+            finding = partial(finding_leftovers, staying, request, roots, require_clear)
+
+            async def judge_others() -> None:
+                if used:
+                    await client.allowed([*used])
+                if local:
+                    await _require_clear_archives(client, request.home, local, require_clear)
+                if staying:
+                    async with finding():
+                        await require_clear(staying)
+
+            judged_at = client.head
+            await judge_others()
+            if staying:
+                async with finding():
+                    await know_staying(staying)
             owners = (tree for tree in trees for _ in tree.archives)
             laid = [it for at, it in zip(owners, stager.entries, strict=True) if not at.instead]
             instead += (command for tree in trees for command in tree.instead)
             trees = [tree for tree in trees if not tree.instead]
-            done = Installed([], instead, head, stager.downloaded_files, stager.downloaded_bytes)
+            done = Installed(
+                [], instead, check.allowed_by, stager.downloaded_files, stager.downloaded_bytes
+            )
             if instead and trees:
                 waiting = done._replace(postponed=tuple(it.layout.ecosystem for it in trees))
                 try:
@@ -239,9 +258,15 @@ async def _attempt(
                         return waiting
                 except Refused as refused:  # the installer may not be, if it leaves that one out
                     return waiting._replace(postponed_for=refused.refusals)
+            if trees and (used or local or staying or instead):  # which have taken time
+                try:
+                    await last_verdict(client, check, judge_others, judged_at)
+                except Refused as refused:
+                    store.to_erase += await _stopped_in(store, client, refused, stager.entries)
+                    raise _with_ways_out(refused, layouts) from None
             for tree in trees:
                 await in_thread(tree.staging.commit, tree.changes)
-            return done._replace(trees=trees, staying=holdings, files=laid)
+            return done._replace(trees=trees, head=check.allowed_by, staying=staying, files=laid)
     except OSError as error:
         paths = [*filter(None, (error.filename, error.filename2))] or [request.folder]
         where = max((os.fsdecode(it).partition(f"/{STAGING}")[0] for it in paths), key=len)
@@ -290,7 +315,7 @@ def _with_ways_out(refused: Refused, layouts: Sequence[Layout]) -> Refused:
         else no
         for no in refused.refusals
     )
-    return Refused(refusals, refused.version)
+    return refused if isinstance(refused, _ArchivesRefused) else Refused(refusals, refused.version)
 
 
 class _ArchivesRefused(Refused):
