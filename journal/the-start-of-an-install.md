@@ -44,5 +44,5 @@ In one run, the share of `npm ci` fell from 0.38 to 0.14 cold, and from 0.44 to 
 
 ## Bytecode
 
-Bytecode is kept in the store with its wheel, so only the first install on a machine compiles: [1.00 of uv's time cold, and 0.28 warm](../docs/performance.md#projects-that-were-not-tuned-to). The first does the same work as uv, and cannot take a third of its time unless the cluster makes the bytecode. An earlier prototype with
+Bytecode is kept in the store with its wheel, so only the first install on a machine compiles: [1.00 of uv's time cold, and 0.28 warm](figures-of-earlier-releases.md#other-projects-with-scripts-off). The first does the same work as uv, and cannot take a third of its time unless the cluster makes the bytecode. An earlier prototype with
 ready files took 7.5 s to install and import 13 libraries, against uv's 19.6 s, for 36% more bytes. That is not built, nor are wheels that the cluster builds.
