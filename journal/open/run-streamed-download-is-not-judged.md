@@ -18,11 +18,11 @@ A second engineer has checked this argument, and could not refute it.
 
 curl and wget get no relay without the gate, as another user, or in a sandbox that hides keel. Nor does the relay see the download alone if an option adds to it or sends it to another pipe. There only the proxy judges it, as far as it can read it.
 
-Plain HTTP has a remainder by choice: code without `#!` that its server calls JSON, HTML, XML or media, or encodes with Brotli, and that a program other than curl and wget runs from memory.
+Over plain HTTP every answer through the proxy counts. What a program puts together from several answers, or takes out of a format of its own, has the stopped digest only in its memory, as above.
 
 ## A third engineer's check
 
 For bytes that stay in memory, the argument stands. It is too wide for an archive that is unpacked to disk and whose bytes the catalog once had: its members' digests could be recorded before the revocation erases it.
 That would also stop each harmless file in it, such as a script that its allowed releases share, so it needs a rule for which members count. It is not built.
 
-The remainder of plain HTTP was missing from the README, and is not beyond control. Zstandard is now decoded. Brotli would need one more library, and judging all data a question to a mirror for each answer.
+The remainder of plain HTTP was missing from the README, and is not beyond control. It [is now ended](../streamed-downloads.md#what-else-plain-http-let-through).

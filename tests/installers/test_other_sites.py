@@ -9,6 +9,7 @@ import ssl
 import sys
 import threading
 import time
+import zlib
 from functools import partial
 from http.server import ThreadingHTTPServer
 
@@ -19,6 +20,7 @@ from tests.support.cluster import eventually
 from tests.support.packages import tar_bytes
 from tests.support.paths import REASON, _Quiet
 from tests.support.pythons import sha256
+from tests.support.tools import NODE
 
 FETCH = f"{sys.executable} -c 'import sys, urllib.request as it; it.urlretrieve(*sys.argv[1:])'"
 OPENING = "import os, sys, tarfile, urllib.request as it; got = it.urlopen(sys.argv[1])"
@@ -124,23 +126,91 @@ def test_a_plain_download_is_refused_in_a_way_that_no_program_tries_again(trial)
     assert len(asked) == 3 and "403" in trial.result.stderr
 
 
-@pytest.mark.parametrize(("coding", "module"), [("gzip", gzip), ("zstd", pyzstd)])
-def test_an_encoded_plain_answer_counts_by_what_it_decodes_to(trial, coding, module):
-    code = f"echo {trial.name} ran\n".encode() + b"#\n" * 300_000
-
-    class Encoding(_Quiet):
+def answering(body, status=200, **headers):
+    class Answering(_Quiet):
         def do_GET(self):
-            self.send_response(200)
-            self.send_header("Content-Encoding", coding)
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.send_response(status)
+            for name, value in headers.items():
+                self.send_header(name.replace("_", "-"), value)
             self.end_headers()
-            self.wfile.write(module.compress(code))
+            self.wfile.write(body)
 
-    decoding = f'__import__("{module.__name__}").decompress(got.read())[:99]'
-    line = f"{RUN.replace('got.read()', decoding)} {trial.serve(trial.dist, handler=Encoding)}"
-    assert has_run(trial, line), trial.result.output
+        def do_POST(self):
+            self.do_GET()
+
+    return Answering
+
+
+def run_only_until_revoked(trial, code, lines):
+    for line in lines:
+        assert has_run(trial, line), trial.result.output
     trial.victim = f"sha256:{hashlib.sha256(code).hexdigest()}"
     trial.revoke()
-    assert not has_run(trial, line) and REASON in trial.result.stderr, trial.result.output
+    for line in lines:
+        assert not has_run(trial, line) and REASON in trial.result.stderr, (line, trial.result)
+
+
+def test_an_encoded_plain_answer_counts_by_what_it_decodes_to(trial):
+    code, lines = f"echo {trial.name} ran\n".encode() + b"#\n" * 300_000, []
+    for coding, body, decoding in (
+        ("gzip", gzip.compress(code), "gzip.decompress(got.read())"),
+        ("gzip", gzip.compress(code[:9]) + gzip.compress(code[9:]), "gzip.decompress(got.read())"),
+        ("zstd", pyzstd.compress(code), "pyzstd.decompress(got.read())"),
+        ("deflate", zlib.compress(code, wbits=-15), "zlib.decompress(got.read(), -15)"),
+        (
+            "zstd, gzip",
+            gzip.compress(pyzstd.compress(code)),
+            "pyzstd.decompress(gzip.decompress(got.read()))",
+        ),
+    ):
+        url = trial.serve(trial.dist, handler=answering(body, Content_Encoding=coding))
+        run = RUN.replace("got.read()", f"{decoding}[:99]")
+        lines.append(f"{run.replace('tarfile', 'gzip, pyzstd, zlib')} {url}")
+    run_only_until_revoked(trial, code, lines)
+
+
+def test_a_plain_answer_counts_whatever_its_server_calls_it(trial):
+    code = f"echo {trial.name} ran\n".encode()
+    kinds = "application/json", "text/html", "application/xml", "image/png"
+    urls = [trial.serve(trial.dist, handler=answering(code, Content_Type=it)) for it in kinds]
+    urls.append(trial.serve(trial.dist, handler=answering(code, 203)))
+    lines = [f"{RUN} {it}" for it in urls]
+    lines.append(lines[0].replace("argv[1]", "argv[1], bytes(1)"))  # which makes it a POST
+    lines.append(f"PIP_INDEX_URL={urls[0]}/simple {RUN} {urls[0]}/a/script")  # at a source
+    shell = "child_process.execSync(await it.text(), {stdio: [0, 1, 2]})"
+    tunnelling = f"fetch(process.argv[1]).then(async it => {shell})"
+    lines.append(f"{NODE} --use-env-proxy -e '{tunnelling}' {urls[0]}")
+    run_only_until_revoked(trial, code, lines)
+
+
+_BROTLI = """
+const [http, zlib] = [require("http"), require("zlib")], [url] = process.argv.slice(1);
+const get = async at => {
+    const answer = await fetch(at, {headers: {"Accept-Encoding": "br"}});
+    console.log(answer.headers.get("Content-Encoding"), await answer.text());
+    process.exit();
+};
+const server = http.createServer((request, answer) => {
+    answer.setHeader("Content-Encoding", request.headers["accept-encoding"]);
+    answer.end(zlib.brotliCompressSync("text"));
+}).listen(0, "127.0.0.1", () => get(url || `http://127.0.0.1:${server.address().port}`));
+"""
+
+
+def test_brotli_is_declined_unless_the_command_is_its_own_server(trial):
+    class Echoing(_Quiet):
+        def do_GET(self):
+            answering(self.headers["Accept-Encoding"].encode()).do_GET(self)
+
+    def fetched(url):
+        return trial.run(NODE, "--use-env-proxy", "-e", _BROTLI, url, code=None)
+
+    assert fetched("").stdout == "br text\n"
+    assert fetched(trial.serve(trial.dist, handler=Echoing)).stdout == "null identity\n"
+    stored = answering(b"\x8b\x01\x80text\x03", Content_Encoding="br")
+    unasked = fetched(trial.serve(trial.dist, handler=stored))
+    assert "text" not in unasked.stdout and "such as Brotli" in unasked.stderr, unasked.output
 
 
 def test_a_server_may_wait_with_its_body_until_the_head_has_arrived(trial):

@@ -86,6 +86,7 @@ class ProxyListener:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             own = connection.getsockname()
             CALLER.set(caller := ProxyCaller(connection.getpeername(), own, self._launches))
+            caller.require = self._require
             if (await _peek(connection)).startswith(_TLS_HANDSHAKE):
                 # Clients of images try HTTPS first, and would wait ten seconds for its answer.
                 connection.recv(_MAX_HEAD)
@@ -108,7 +109,7 @@ class ProxyListener:
                 tls = await trusted_by(caller) if asked["secure"] else None
                 hosts = [host] if proxy else caller.addresses_for(host, port)
                 withheld, pauses = self._service().withheld, caller.retry_pauses()
-                await forward(connection, hosts, port, proxy, withheld, tls, pauses, self._require)
+                await forward(connection, hosts, port, proxy, withheld, tls, pauses, caller)
                 return
             direct = partial(DirectAnswers, caller, self._service, self._launches, self._proxy)
             if asked["tunnel"]:

@@ -49,9 +49,20 @@ def peer_user(peer: Address, own: Address) -> int | None:
 
 def peer_socket(peer: Address, own: Address) -> PeerSocket | None:
     """The other end of a loopback connection, or None if the kernel does not say."""
+    return _socket_at(peer, own, listens=False)
+
+
+def listening_socket(address: Address) -> PeerSocket | None:
+    """The one that accepts connections to a loopback address."""
+    return _socket_at(address, (address[0], 0), listens=True)
+
+
+def _socket_at(peer: Address, own: Address, *, listens: bool) -> PeerSocket | None:
+    family = socket.AF_INET6 if ":" in peer[0] else socket.AF_INET
+    hosts = (socket.inet_pton(family, it[0]) for it in (peer, own))
     question = (
-        struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, _ANY)
-        + struct.pack("!HH16s16s", peer[1], own[1], *map(socket.inet_aton, (peer[0], own[0])))
+        struct.pack("=BBxxI", family, socket.IPPROTO_TCP, _ANY)
+        + struct.pack("!HH16s16s", peer[1], own[1], *hosts)
         + struct.pack("=III", 0, _ANY, _ANY)
     )
     header = _HEADER.pack(_HEADER.size + len(question), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, 0, 0)
@@ -66,4 +77,4 @@ def peer_socket(peer: Address, own: Address) -> PeerSocket | None:
         return None
     state, user, inode = _ANSWER.unpack_from(answer, _HEADER.size)
     # A socket that was closed has no inode, and seems to be root's.
-    return PeerSocket(user, inode) if inode and state != _TCP_LISTEN else None
+    return PeerSocket(user, inode) if inode and (state == _TCP_LISTEN) == listens else None

@@ -7,20 +7,22 @@ proxy it would use without keel. So a connection needs no session, and survives 
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
 from contextvars import ContextVar
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Protocol
 
-from keelmirror.agent.base.access import Address, peer_socket
+from keelmirror.agent.base.access import Address, listening_socket, peer_socket
 from keelmirror.run.exemptions import is_exempt
 from keelmirror.run.installers import INSTALLERS, INTERPRETER, installer_in, installer_named
 from keelmirror.run.launcher import COMMAND, PROXY
 from keelmirror.run.sources import configured_sources, machine_defaults, named_sources
 from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.installer import Installer, Invocation, own_value
+
+Require = Callable[[list[bytes]], Awaitable[None]]  # raises Refused if a digest is stopped
 
 _SHORT = ("-f", "-i")  # pip's options for sources, which mean other things to curl
 _RETRYING = ("--retry", "--retry-delay", "--retry-max-time")  # curl's
@@ -141,6 +143,7 @@ class ProxyCaller:
         self.pipes_code = False  # what it downloads is unpacked or run, with no file in between
         self.awaits_server = False  # for the answer to a request that `direct` has left to it
         self.held_back = False  # whether the answer under way leaves out something that is held
+        self.require: Require | None = None  # for the answers that the proxy passes on
 
     @cached_property
     def process(self) -> Process | None:
@@ -189,6 +192,15 @@ class ProxyCaller:
     def command(self) -> str:
         """A key for the outermost `keel run`, or else for the process. Empty if it is unknown."""
         return self.env.get(COMMAND) or (str(self.process.pid) if self.process else "")
+
+    def is_own_server(self, address: Address) -> bool:
+        """Whether a process of its own command listens there, as in a test suite."""
+        is_local = address[0] == "::1" or address[0].startswith("127.")
+        with suppress(OSError):
+            if is_local and (found := listening_socket(address)) and COMMAND in self.env:
+                server = _owner_of_listener(found.inode)
+                return bool(server and self._inherited(server).get(COMMAND) == self.env[COMMAND])
+        return False
 
     @property
     def launched_verb(self) -> str:
@@ -278,6 +290,15 @@ def _process_of(pid: int) -> Process:
     with suppress(OSError):
         _installer = (new, now + _KEPT_SECONDS) if new.installer else _installer
     return new
+
+
+@lru_cache(maxsize=256)
+def _owner_of_listener(inode: int) -> Process | None:
+    for pid in _candidates():
+        with suppress(OSError):
+            if _has_socket(pid, inode):
+                return Process(pid)
+    return None
 
 
 def _candidates() -> Iterator[int]:

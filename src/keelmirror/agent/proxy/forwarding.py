@@ -5,17 +5,18 @@ import re
 import select
 import socket
 import ssl
+import sys
 from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from urllib.parse import SplitResult, urlsplit
 
-from keelmirror.agent.base.callers import ProxyCaller
+from keelmirror.agent.base.callers import ProxyCaller, Require
 from keelmirror.agent.base.namespaces import NAMESPACE
 from keelmirror.agent.base.pipes import is_piped_code
 from keelmirror.agent.base.withheld import Withheld
 from keelmirror.agent.proxy.passing import reset_on_close, retried, unreachable
-from keelmirror.agent.proxy.plain_answers import Require, body_of, copy_judged, field
+from keelmirror.agent.proxy.plain_answers import body_of, copy_judged, field, without_brotli
 from keelmirror.agent.proxy.stray_uploads import is_stray_upload
 from keelmirror.agent.state.service import Service
 from keelmirror.errors import Refused
@@ -30,6 +31,8 @@ _NO_REGISTRIES = {host for each in INSTALLERS for host in each.other_hosts}
 # These fetch no package, and the host that they need may be a registry too.
 _NO_INSTALLS = re.compile(rf"git-(remote-|lfs).*|{UPLOADERS}", re.S)
 _KEEPS_ALIVE = re.compile(rb"(proxy-)?connection:|keep-alive:", re.I)
+_REQUEST = re.compile(rb"(?!CONNECT )[A-Z]+ \S+ HTTP/1\.[01]\r\n")
+_HAS_NO_BODY = re.compile(rb"1..|[23]04")
 # RuntimeError is uvloop's word for a transport that is closed.
 _BROKEN = (OSError, RuntimeError, ValueError, EOFError, asyncio.LimitOverrunError)
 _CHUNK = 1 << 18
@@ -83,10 +86,10 @@ async def forward(
     withheld: Withheld,
     tls: ssl.SSLContext | None,
     pauses: Iterator[float],
-    require: Require | None = None,
+    caller: ProxyCaller | None = None,
 ) -> None:
     """To the first of `hosts` that is reached. `proxy` is the user's own, if any. What fails at
-    the far end fails at the near one too.
+    the far end fails at the near one too. A `caller`'s plain answers are judged.
     """
     host = hosts[0]
     reader, writer = near = await asyncio.open_connection(sock=connection.dup())
@@ -106,7 +109,7 @@ async def forward(
                     raise
                 said = f"keel cannot reach {place}: {error}"
                 writer.write(f"HTTP/1.1 502 {said}\r\nConnection: close\r\n\r\n{said}\n".encode())
-                return
+                return None
             with closing(far[1]):
                 if through and through.scheme in socks.SCHEMES:
                     through = None  # the far end is the host itself
@@ -116,11 +119,25 @@ async def forward(
                     except OSError as error:
                         withheld.refused(unreachable(f"https://{host}:{port}", error))
                         raise
-                if tunnel and not through:
-                    writer.write(ESTABLISHED)
-                else:
+                peer = None if proxy else far[1].get_extra_info("peername")
+                if tunnel and through:
                     far[1].write(_passed_on(head, through))
-                await _relay(near, far, None if tunnel else head, require)
+                    writer.write(await _read_head(far[0]))
+                elif tunnel:
+                    writer.write(ESTABLISHED)
+                if tunnel:  # Node's `fetch` opens one for plain HTTP too
+                    near, far, first = await _first_words(near, far)
+                    if not (caller and _REQUEST.match(first)):
+                        return await _relay(near, far)
+                is_own = bool(
+                    caller and peer and await asyncio.to_thread(caller.is_own_server, peer)
+                )
+                if tunnel and is_own:
+                    return await _relay(near, far)
+                head = await near[0].readuntil(END_OF_HEAD) if tunnel else head
+                head = without_brotli(head) if caller and not is_own else head
+                far[1].write(_as_only(head) if tunnel else _passed_on(head, through))
+                await _relay(near, far, head, caller.require if caller else None, is_own)
         except Refused as error:
             for refusal in error.refusals:
                 withheld.refused(refusal)
@@ -129,7 +146,35 @@ async def forward(
             reset_on_close(connection)
 
 
-async def _relay(near: Stream, far: Stream, request: bytes | None, require: Require | None) -> None:
+async def _first_words(near: Stream, far: Stream) -> tuple[Stream, Stream, bytes]:
+    """Both ends with nothing read, and what the near one has said unless the far one began."""
+
+    async def peek(stream: Stream) -> tuple[Stream, bytes]:
+        chunk = await (reader := stream[0]).read(sys.maxsize)
+        if has_ended := reader.at_eof():
+            reader = asyncio.StreamReader()
+        reader.feed_data(chunk)
+        reader.feed_eof() if has_ended else None
+        return (reader, stream[1]), chunk
+
+    ours, theirs = peeks = [asyncio.create_task(peek(it)) for it in (near, far)]
+    try:
+        done, _ = await asyncio.wait(peeks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in peeks:
+            task.cancel()
+    await asyncio.wait(peeks)
+    near, first = ours.result() if ours in done else (near, b"")
+    return near, theirs.result()[0] if theirs in done else far, first
+
+
+async def _relay(
+    near: Stream,
+    far: Stream,
+    request: bytes | None = None,
+    require: Require | None = None,
+    is_own: bool = False,
+) -> None:
     """A tunnel, or else just one request, since the next may be for another host."""
     switched: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
 
@@ -160,8 +205,9 @@ async def _relay(near: Stream, far: Stream, request: bytes | None, require: Requ
             status = head.split()[1]
             if status == b"101" or not status.startswith(b"1"):
                 switched.set_result(status == b"101")
-            if require and status == b"200" and request.startswith(b"GET "):
-                await copy_judged(_as_last(head), far[0], near[1], require)
+            if require and not (_HAS_NO_BODY.fullmatch(status) or request.startswith(b"HEAD ")):
+                head, is_new = _as_last(head), b" HTTP/1.1\r\n" in request
+                await copy_judged(head, far[0], near[1], require, is_own=is_own, may_chunk=is_new)
             else:
                 near[1].write(head if status.startswith(b"1") else _as_last(head))
         await _copy(far[0], near[1])
@@ -198,9 +244,7 @@ async def _connect(host: str, port: int, proxy: SplitResult | None) -> Stream:
 
 
 def _passed_on(head: bytes, proxy: SplitResult | None) -> bytes:
-    if not (head.startswith(b"CONNECT ") or field(head, b"upgrade")):
-        head = _as_last(head)
-    first, *fields = head.removesuffix(END_OF_HEAD).split(b"\r\n")
+    first, *fields = _as_only(head).removesuffix(END_OF_HEAD).split(b"\r\n")
     method, target, version = first.split(b" ")
     fields = [it for it in fields if not it.lower().startswith(b"proxy-")]
     if proxy is None:
@@ -208,6 +252,11 @@ def _passed_on(head: bytes, proxy: SplitResult | None) -> bytes:
     elif proxy.username:
         fields.append(proxies.authorization(proxy))
     return b"\r\n".join([b" ".join([method, target, version]), *fields]) + END_OF_HEAD
+
+
+def _as_only(request: bytes) -> bytes:
+    switches = request.startswith(b"CONNECT ") or field(request, b"upgrade")
+    return request if switches else _as_last(request)
 
 
 def _as_last(head: bytes) -> bytes:

@@ -7,7 +7,7 @@ import socket
 import struct
 import tempfile
 import zlib
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from contextlib import aclosing, suppress
 from functools import partial
 from typing import IO, TypeVar
@@ -18,9 +18,10 @@ from aiohttp import web
 from yarl import URL
 
 from keelmirror.agent.base.addresses import address_of
-from keelmirror.agent.base.callers import ProxyCaller
+from keelmirror.agent.base.callers import CALLER, ProxyCaller
 from keelmirror.agent.base.certificates import trusted_by
 from keelmirror.agent.base.connector import Connector
+from keelmirror.agent.proxy.plain_answers import Digests, codings_in
 from keelmirror.agent.registry.exchange import origin_of
 from keelmirror.agent.registry.requests import SERVICE
 from keelmirror.ecosystems import ECOSYSTEMS
@@ -114,7 +115,9 @@ async def pass_on(request: web.Request, caller: ProxyCaller) -> web.StreamRespon
                 await response.write(chunk)
             return response
     except Refused:
-        if caller.pipes_code and request.transport:  # or a shell would run the refusal's text
+        # A shell would run the refusal's text, and an orderly end would pass for the answer's.
+        if (caller.pipes_code or request.writer.output_size) and request.transport:
+            reset_on_close(request.transport.get_extra_info("socket"))
             request.transport.abort()
         raise
     except (aiohttp.ClientError, OSError, ValueError) as error:
@@ -130,8 +133,7 @@ async def _released(
 ) -> AsyncGenerator[bytes, None]:
     first, service = await answer.content.readany(), request[SERVICE]
     if not (answer.status == 200 and (is_archive or first.startswith(_ARCHIVE_STARTS))):
-        yield first
-        async for chunk in answer.content.iter_any():
+        async for chunk in _until_judged(answer, first):
             yield chunk
         return
     with tempfile.TemporaryFile(dir=service.home) as spool:
@@ -150,6 +152,24 @@ async def _released(
         spool.seek(0)
         while chunk := await asyncio.to_thread(spool.read, CHUNK):
             yield chunk
+
+
+async def _until_judged(answer: aiohttp.ClientResponse, chunk: bytes) -> AsyncIterator[bytes]:
+    """The rest of an answer. Its end waits for its verdict, unless an installer reads it."""
+    caller, size = CALLER.get(), 0
+    require = caller.require if caller and chunk and not caller.wants_only_packages else None
+    named = answer.headers.getall("Content-Encoding", ()) if require else ()
+    digests = Digests(codings_in(it.encode(errors="replace") for it in named))
+    while True:
+        size += len(chunk)
+        if require:
+            await digests.add(chunk)
+        if (is_last := not chunk or size == answer.content_length) and require:
+            await require(digests.all())
+        yield chunk
+        if is_last:
+            return
+        chunk = await answer.content.readany()
 
 
 def _decoded_digest(spool: IO[bytes]) -> bytes:

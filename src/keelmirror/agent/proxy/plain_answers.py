@@ -1,20 +1,22 @@
 """Judging an answer over plain HTTP by its digest, as it is passed on to a program of any kind.
 
 An archive or a program is held back until it is judged. Anything else goes on at once, all but its
-end, unless its type says that it is data. See journal/streamed-downloads.md.
+end. Only data from a server of the same command is not judged. See journal/streamed-downloads.md.
 """
 
 import asyncio
 import hashlib
 import re
 import zlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import suppress
 
+from keelmirror.agent.base.callers import Require
 from keelmirror.errors import Refused
 from keelmirror.gate.magics import HEAD, looks_like_code
+from keelmirror.toolchains.installers.installer import unsafe
 
-Require = Callable[[list[bytes]], Awaitable[None]]  # raises Refused if a digest is stopped
+Decoder = Callable[[bytes], Iterator[bytes]]
 
 _CHUNK, _MOST_HELD = 1 << 18, 64 << 20  # bytes
 _HOLD = 5.0  # seconds, well within what programs wait for an answer's next byte
@@ -22,6 +24,7 @@ _HOLD_HEAD = 0.25  # seconds, while no byte of the body has come
 # wget tries again after a reset, and not after this. The promised byte never comes, so a curl
 # without `-f` fails too, and no shell gets text to run.
 _FORBIDDEN = b"HTTP/1.1 403 Refused by keel\r\nContent-Length: 1\r\nConnection: close\r\n\r\n"
+_BROTLI, _MOST_CODINGS = (b"br", b"BR", b"*"), 4
 _DATA = re.compile(rb"(audio|font|image|video)/|[^;]*(json|html|xml|csv?|css|event-stream|grpc)\b")
 
 
@@ -54,63 +57,115 @@ async def body_of(head: bytes, source: asyncio.StreamReader) -> AsyncIterator[tu
     yield line + trailer, False
 
 
-def _decoder_for(coding: bytes) -> Callable[[bytes], Iterator[bytes]] | None:
-    """It gives bounded pieces, and none after an error, which the program will meet too."""
-    if b"zstd" in coding:
-        import pyzstd
+def without_brotli(request: bytes) -> bytes:
+    """The head of a request, which no longer asks for the one coding that the agent cannot read."""
 
-        frames = pyzstd.EndlessZstdDecompressor()
+    def declined(line: re.Match[bytes]) -> bytes:
+        kept = [it for it in line[2].split(b",") if it.partition(b";")[0].strip() not in _BROTLI]
+        return line[1] + (b",".join(kept) or b" identity")
 
-        def from_zstd(chunk: bytes) -> Iterator[bytes]:
-            with suppress(pyzstd.ZstdError):
-                while plain := frames.decompress(chunk, _CHUNK):
-                    yield plain
-                    chunk = b""
+    return re.sub(rb"(?i)(\naccept-encoding:)([^\r\n]*)", declined, request)
 
-        return from_zstd
-    if not re.search(rb"gzip|deflate", coding):
-        return None
-    stream = zlib.decompressobj(zlib.MAX_WBITS | 32)
 
-    def from_zlib(chunk: bytes) -> Iterator[bytes]:
-        with suppress(zlib.error):
-            while plain := stream.decompress(chunk, _CHUNK):
+def _from_zstd() -> Decoder:
+    import pyzstd
+
+    frames = pyzstd.EndlessZstdDecompressor()
+
+    def decoded(chunk: bytes) -> Iterator[bytes]:
+        with suppress(pyzstd.ZstdError):
+            while plain := frames.decompress(chunk, _CHUNK):
                 yield plain
-                chunk = stream.unconsumed_tail
+                chunk = b""
 
-    return from_zlib
+    return decoded
 
 
-class _Digests:
-    """Of the bytes as they are sent, and as they are once the program has decoded them."""
+def _from_zlib(bits: int) -> Decoder:
+    stream = zlib.decompressobj(bits)
 
-    def __init__(self, head: bytes) -> None:
-        self._decoder = _decoder_for(field(head, b"content-encoding").lower())
-        self._sent, self._decoded, self.start = hashlib.sha256(), hashlib.sha256(), b""
+    def decoded(chunk: bytes) -> Iterator[bytes]:
+        nonlocal stream
+        with suppress(zlib.error):
+            while (plain := stream.decompress(chunk, _CHUNK)) or stream.eof:
+                yield plain
+                chunk = stream.unused_data if stream.eof else stream.unconsumed_tail
+                stream = zlib.decompressobj(bits) if stream.eof else stream  # for a further member
+
+    return decoded
+
+
+class Digests:
+    """Of the bytes as they are sent, and after each decoding that the program may do. A decoder
+    gives bounded pieces, and none after an error, which the program will meet too.
+    """
+
+    def __init__(self, codings: list[bytes]) -> None:
+        self._own, self._start = hashlib.sha256(), b""
+        last, decoders = b"".join(codings[-1:]), list[Decoder]()
+        if last == b"zstd":
+            decoders.append(_from_zstd())
+        if last in (b"gzip", b"x-gzip", b"deflate"):
+            decoders.append(_from_zlib(zlib.MAX_WBITS | 32))
+        if last == b"deflate":  # which some servers send without its header
+            decoders.append(_from_zlib(-zlib.MAX_WBITS))
+        self._decoded = [(it, Digests(codings[:-1])) for it in decoders]
 
     async def add(self, chunk: bytes) -> None:
-        self._sent.update(chunk)
-        if not self._decoder:
-            self.start += chunk[: HEAD - len(self.start)]
-            return
-        for plain in self._decoder(chunk):
-            self.start += plain[: HEAD - len(self.start)]
-            self._decoded.update(plain)
-            await asyncio.sleep(0)
+        self._own.update(chunk)
+        self._start += chunk[: HEAD - len(self._start)]
+        for decoder, inner in self._decoded:
+            for plain in decoder(chunk):
+                await inner.add(plain)
+                await asyncio.sleep(0)
+
+    @property
+    def is_code(self) -> bool:
+        inner = [it.is_code for _, it in self._decoded]
+        return any(inner) if inner else looks_like_code(self._start)
 
     def all(self) -> list[bytes]:
-        return [self._sent.digest(), *[self._decoded.digest()] * bool(self._decoder)]
+        inner = (digest for _, it in self._decoded for digest in it.all())
+        return [self._own.digest(), *inner] if self._start else []
+
+
+def codings_in(values: Iterable[bytes]) -> list[bytes]:
+    """Those of an answer's Content-Encoding. Raises Refused if they hide its digest."""
+    codings = [it for it in re.findall(rb"[\w-]+", b",".join(values).lower()) if it != b"identity"]
+    if b"br" in codings or len(codings) > _MOST_CODINGS:
+        why = "its server sent it unasked in an encoding that keel cannot read, such as Brotli"
+        raise unsafe("a download", why, "fetch it over HTTPS, or outside `keel run`")
+    return codings
 
 
 async def copy_judged(
-    head: bytes, source: asyncio.StreamReader, sink: asyncio.StreamWriter, require: Require
+    head: bytes,
+    source: asyncio.StreamReader,
+    sink: asyncio.StreamWriter,
+    require: Require,
+    *,
+    is_own: bool,
+    may_chunk: bool,
 ) -> None:
-    """A successful answer to a GET, head and all. If this raises, its end has not gone out."""
-    digests, held, size = _Digests(head), [head], 0
+    """An answer that has a body, head and all. If this raises, its end has not gone out.
+
+    One that `is_own` comes from a server of the caller's own command, and so is no download.
+    """
+    try:
+        codings = codings_in(re.findall(rb"(?i)\ncontent-encoding:(.*)", head))
+    except Refused:
+        if not is_own:
+            sink.write(_FORBIDDEN)
+            raise
+        codings = []
     coding, stated = field(head, b"transfer-encoding").lower(), field(head, b"content-length")
     is_chunked = coding.endswith(b"chunked")
     length = int(stated) if stated.isdigit() and not coding else -1
-    may_hold = True
+    pieces = body_of(head, source) if is_chunked or length >= 0 else _until_closed(source)
+    if may_chunk and not (is_own or coding or stated):  # or Node would take a reset for its end
+        head = re.sub(rb"^\S+(.*\n)", rb"HTTP/1.1\1Transfer-Encoding: chunked\r\n", head)
+        pieces = _in_chunks(pieces)
+    digests, held, size, may_hold = Digests(codings), [head], 0, True
 
     def release() -> None:
         if not sink.is_closing():
@@ -127,7 +182,6 @@ async def copy_judged(
     # A server may wait with its body until the program has had the head.
     head_timer = loop.call_later(0 if is_data else _HOLD_HEAD, release)
     try:
-        pieces = body_of(head, source) if is_chunked or length >= 0 else _until_closed(source)
         async for piece, is_content in pieces:
             held.append(piece)
             if is_content:
@@ -137,15 +191,13 @@ async def copy_judged(
                 await digests.add(piece)
             if size == length or (not is_content and re.match(rb"0+\b", piece)):
                 break
-            if not (
-                may_hold and size < _MOST_HELD and (not size or looks_like_code(digests.start))
-            ):
+            if not (may_hold and size < _MOST_HELD and (not size or digests.is_code)):
                 release()
                 await sink.drain()
     finally:
         timer.cancel()
         head_timer.cancel()
-    if size and (looks_like_code(digests.start) or not is_data):
+    if size and (digests.is_code or not (is_own and is_data)):
         try:
             await require(digests.all())
         except Refused:
@@ -158,3 +210,11 @@ async def copy_judged(
 async def _until_closed(source: asyncio.StreamReader) -> AsyncIterator[tuple[bytes, bool]]:
     while chunk := await source.read(_CHUNK):
         yield chunk, True
+
+
+async def _in_chunks(body: AsyncIterator[tuple[bytes, bool]]) -> AsyncIterator[tuple[bytes, bool]]:
+    async for chunk, _ in body:
+        yield b"%x\r\n" % len(chunk), False
+        yield chunk, True
+        yield b"\r\n", False
+    yield b"0\r\n\r\n", False
