@@ -129,6 +129,14 @@ def test_upstreams_files_are_served_under_unusual_names(site, name):
     assert site.get(path).status == 403
 
 
+@pytest.mark.parametrize("packaging", ["", AS_POM])
+def test_gradle_gets_the_pom_of_a_build_that_is_named_by_its_commit(site, name, packaging):
+    path = f"{name}/main-SNAPSHOT/{name}-main-4be1c07a93-1.pom"
+    maven.write(site.central.at(path), text := maven.pom(f"{name}:main-SNAPSHOT", packaging))
+    answer = site.agent.get(f"/maven/org/example/{path}", User_Agent="Gradle/9")
+    assert (answer.status, answer.body.decode()) == (200, text)
+
+
 def test_an_admitted_pom_that_promises_no_jar_needs_no_upstream(site, name):
     site.central.add(name, "1", AS_POM)
     assert site.get(f"{name}/1/{name}-1.pom").status == 200

@@ -75,15 +75,17 @@ async def serve_file(exchange: Exchange) -> web.StreamResponse:
     if isinstance(response, web.Response) and response.status == 200:
         _add_checksum(response)
     if is_pom and gradle:
-        await _require_optional_jar(exchange, file_of(file, "jar"))
+        await _require_optional_jar(exchange, file)
     return response
 
 
-async def _require_optional_jar(exchange: Exchange, jar: Target) -> None:
+async def _require_optional_jar(exchange: Exchange, pom: Target) -> None:
     """Gradle takes a jar that the POM does not promise, and goes on without it after any error.
     So it gets that POM only if the jar can be had.
     """
-    if not await has_no_code(exchange, jar.release) or graph.was_just_absent(jar):
+    name = str(pom.filename).removesuffix("pom") + "jar"  # a build may be named by its commit
+    jar = Target("maven", pom.project, pom.version, name)
+    if not await has_no_code(exchange, pom) or graph.was_just_absent(jar):
         return
     lacking = {it.position: it.cause for it in await exchange.verdicts([jar, jar.release])}
     # A release is unlisted while intake has seen one of its files, and not admitted it.
@@ -102,7 +104,7 @@ async def _is_needless(exchange: Exchange, file: Target) -> bool:
     if file != file_of(file, "jar"):
         return False
     lacking = {it.position for it in await exchange.verdicts([file, file_of(file, "pom")])}
-    if lacking != {0} or not await has_no_code(exchange, file.release):
+    if lacking != {0} or not await has_no_code(exchange, file_of(file, "pom")):
         return False
     # Intake lists such a jar with its POM, if upstream has one.
     return not any(file.names(it.entry) for it in (await exchange.listing(file.whole)).offers)

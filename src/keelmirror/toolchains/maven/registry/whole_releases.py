@@ -22,7 +22,7 @@ async def whole(exchange: Exchange, offers: list[Offer]) -> list[Offer]:
     kept = {it for it in described if kinds[it].difference(_DESCRIPTIONS)}
     if not kept:
         return offers
-    kept.update([it for it in described - kept if await has_no_code(exchange, it)])
+    kept.update([it for it in described - kept if await has_no_code(exchange, file_of(it, "pom"))])
     return [it for it in offers if Target.of(it.entry).release in kept]
 
 
@@ -32,8 +32,8 @@ def without_pom(offers: list[Offer]) -> list[Offer]:
     return [it for it in offers if it.entry.version not in described]
 
 
-async def has_no_code(exchange: Exchange, release: Target) -> bool:
+async def has_no_code(exchange: Exchange, file: Target) -> bool:
     with suppress(ValueError):
-        pom = read_pom(await exchange.content(file_of(release, "pom")))
+        pom = read_pom(await exchange.content(file))
         return pom.own.type == "pom" or pom.document.find(".//relocation") is not None
     return False
