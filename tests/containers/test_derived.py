@@ -10,6 +10,7 @@ from tests.images.test_copies import manifest
 from tests.support.cluster import eventually
 from tests.support.containers import container_host
 from tests.support.images import CONFIG, LAYER, Content, Repository, docker_registry
+from tests.support.registry_gateway import issue_token
 from tests.support.tools import CRANE, SKOPEO
 
 __all__ = ["node", "site"]
@@ -193,6 +194,26 @@ def test_a_revoked_layer_does_not_start_in_another_compression(node):
     node.agent.revoke(packed[-1].digest, Content(LAYER, layers[-1]).digest, reason="mines coins")
     assert "mines coins" in node.refusal(name)
     assert "mines coins" in node.pull(name, code=None).stderr
+
+
+def test_a_teams_stop_of_a_layer_keeps_only_its_own_recompressed_images_from_starting(node):
+    node.set_up("--strict")
+    text, _, plain = node.push(f"{node.own}/{node.repository}:plain")
+    token, names = node.cluster.admin_config.token, []
+    ours = Repository(node.agent, node.repository, token)
+    found = ours.get("manifests/plain").json
+    config, *layers = (
+        ours.get(f"blobs/{it['digest']}").body for it in (found["config"], *found["layers"])
+    )
+    for level, name in enumerate((node.repository, f"others/{node.repository}")):
+        packed = (Content(LAYER, gzip.compress(it, level)) for it in layers)
+        copy = manifest(Content(CONFIG, config + b" " * (1 + level)), *packed)
+        Repository(node.agent, name, token).push(copy, "copy")
+        names.append(f"{node.own}/{name}:copy")
+        node.pull(names[-1])
+    issue_token(node.cluster, "acme", "--scope", "revoke", "--prefix", "oci/acme/")
+    node.agent.revoke(plain, reason="mines coins", config=node.cluster.base / "acme.toml")
+    assert "mines coins" in node.refusal(names[0]) and node.output(names[1]) == text
 
 
 def test_a_repositorys_hold_is_saved_for_an_image_that_the_catalog_lacks(node):

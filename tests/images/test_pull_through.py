@@ -1,17 +1,21 @@
 """Images from other registries: a real docker-registry, also behind tokens and redirects."""
 
 import base64
+import gzip
 import json
 import os
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from hashlib import sha256
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
+from keelmirror.authority.rules.copies import UNPACKED
+from keelmirror.catalog.store import Catalog
 from tests.images.test_copies import is_rejected, recompressed
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually, running_cluster
@@ -612,3 +616,22 @@ def test_other_compressions_of_an_unfetched_layer_follow_the_second_person(
     cluster.keel("release", parts[1].digest)
     agent.catch_up()
     assert ours.served(copies[1])
+
+
+def test_a_team_revokes_the_other_compressions_of_an_unfetched_layer(agent, theirs, ours):
+    original = theirs.push(image(part := layer()))
+    assert ours.served(original)
+    issue_token(agent.cluster, "hub", "--scope", "revoke", "--prefix", f"oci/{ours.name}")
+    agent.revoke(part.digest, reason="mines coins", config=agent.cluster.base / "hub.toml")
+    assert "mines coins" in ours.refusal(theirs.push(recompressed(original)).path)
+
+
+def test_a_large_layer_that_was_pulled_is_recorded(agent, theirs, ours):
+    whole = theirs.push(image(part := layer(2_500_000)))
+    assert ours.served(whole, part)
+
+    def recorded():
+        with closing(Catalog(agent.cluster.data("authority-0") / "catalog")) as catalog:
+            return catalog.view().setting(UNPACKED, part.digest[7:])
+
+    assert eventually(recorded, 120) == sha256(gzip.decompress(part.data)).digest()

@@ -33,7 +33,13 @@ from keelmirror.containers.known import (
     remember_settings,
     remember_store,
 )
-from keelmirror.ecosystems.linked import BLOB, in_any_compression, links_in, manifests_with_config
+from keelmirror.ecosystems.linked import (
+    BLOB,
+    LayerStop,
+    in_any_compression,
+    links_in,
+    manifests_with_config,
+)
 from keelmirror.ecosystems.oci import with_port
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refusal, Refused, inert
@@ -140,9 +146,11 @@ class StoredImages:
             (digest, is_sure), verdict = questions[target], target.verdict(leaves)
             answers.allowed.update([digest] * bool(verdict.files))
             users.update(it.release for it in manifests_with_config(leaves))
-            counts = target.filename != BLOB and (
-                is_sure or any(type(it) is Entry for it in leaves)
-            )
+            is_its = is_sure or any(type(it) is Entry for it in leaves)
+            if is_its and target.project:
+                name = f"{target.ecosystem}/{target.project}"
+                answers.repositories.setdefault(digest, set()).add(name)
+            counts = target.filename != BLOB and is_its
             if counts and verdict.stopped and (refusal := refusal_of(target, verdict)):
                 answers.stops.setdefault(digest, refusal)
         for target, leaves in await self._look_up(users):
@@ -155,7 +163,7 @@ class StoredImages:
                     answers.of_layers.setdefault(frozenset(layers), no)
         return answers
 
-    async def _stopped_layers(self, images: Iterable[Image]) -> dict[str, Refusal]:
+    async def _stopped_layers(self, images: Iterable[Image]) -> list[LayerStop]:
         layers = sha256_of([it for image in images for it in image.layers])
         look_up = partial(self._client.lookup, from_upstream=False)
         return await stopped_layers(look_up, map(bytes.fromhex, layers))

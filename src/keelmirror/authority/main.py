@@ -38,6 +38,7 @@ from keelmirror.authority.serving.inventory import BlobInventory, GarbageCollect
 from keelmirror.authority.serving.policy.keeper import PolicyKeeper
 from keelmirror.authority.serving.receipts import Copier
 from keelmirror.authority.serving.stores.main import Stores
+from keelmirror.authority.serving.unpacking import Unpacker
 from keelmirror.authority.serving.writing import serve_write
 from keelmirror.catalog.failures import CATALOG_FAILURES, is_exhaustion, may_be_damage
 from keelmirror.config import CLUSTER_SETTINGS, NodeConfig
@@ -131,6 +132,7 @@ class Authority:
         )
         self.stores = Stores(self.origin, self.inventory, self._leads)
         self.keeper = PolicyKeeper(self.origin, lambda: member.sequencer)
+        self.unpacker = Unpacker(self.origin, lambda: member.sequencer)
         self.merger = Merger(member, caller, self.origin, self.inventory)
         self.origin.on_trouble = member.give_way
         self.origin.guarded.on_damage = self.inventory.lost
@@ -236,6 +238,7 @@ class Authority:
             self.notifier.run,
             self.keeper.keep_passing,
             self.keeper.keep_time,
+            self.unpacker.run,
             self.registrar.run,
             self.provider_keys.run,
             collect_by_the_clock,
@@ -405,7 +408,9 @@ class Authority:
         return web.Response(body=messages.encode(settings))
 
     async def _write(self, request: web.Request) -> web.StreamResponse:
-        return await serve_write(self._sequencer(), self.copier, self.keeper, request)
+        return await serve_write(
+            self._sequencer(), self.copier, self.keeper, self.unpacker, request
+        )
 
     async def _upload(self, request: web.Request) -> web.Response:
         if not self.member.serving():  # it may not know all the tombstones yet

@@ -5,7 +5,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from keelmirror.containers.image import Image
+from keelmirror.ecosystems.linked import LayerStop
 from keelmirror.errors import Refusal
+from keelmirror.trust.tokens import is_among
 
 
 @dataclass
@@ -18,7 +20,17 @@ class Answers:
     former: dict[str, Refusal] = field(default_factory=dict)
     # Likewise, of all an image's layers. A conversion keeps those, and not its configuration.
     of_layers: dict[frozenset[str], Refusal] = field(default_factory=dict)
-    of_unpacked: dict[str, Refusal] = field(default_factory=dict)  # revoked in any compression
+    of_unpacked: list[LayerStop] = field(default_factory=list)
+    # Of manifests and configurations: their images' repositories, as FORMAT/NAME.
+    repositories: dict[str, set[str]] = field(default_factory=dict)
+
+    def of_layer(self, image: Image) -> Refusal | None:
+        for stop, names in (it for it in self.of_unpacked if it.refusal.package in image.layers):
+            digests = image.config, *image.manifests
+            own = (it for digest in digests for it in self.repositories.get(digest, ()))
+            if any(is_among(it, names) for it in ("", *own)):  # one with no name is among "*"
+                return stop
+        return None
 
     def of_converted(self, image: Image) -> Refusal | None:
         same = (it for it in self.of_layers if len(it) == len({*image.layers}))
@@ -89,8 +101,7 @@ class Images:
 
     def _stop_of_alike(self, image: Image, answers: Answers) -> Refusal | None:
         digests = (it for each in self.alike(image) for it in each.own_digests)
-        layers = (it for each in self.alike(image) for it in each.layers)
-        stops = *map(answers.stops.get, digests), *map(answers.of_unpacked.get, layers)
+        stops = *map(answers.stops.get, digests), *map(answers.of_layer, self.alike(image))
         return next(filter(None, stops), None)
 
 

@@ -8,6 +8,7 @@ from typing import NamedTuple, Protocol
 
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.errors import Refusal
 from keelmirror.verify.leaves import (
     Entry,
     HeldBytes,
@@ -97,10 +98,19 @@ def in_any_compression(unpacked: bytes) -> bytes:
     return unpacked[::-1]
 
 
-def layers_noted(leaves: Iterable[Leaf]) -> list[bytes]:
-    """The layers that have ever been held, by the leaves of `in_any_compression`."""
+class LayerStop(NamedTuple):
+    """Of a layer in any compression."""
+
+    refusal: Refusal  # its package is the unpacked digest
+    names: tuple[str, ...]  # the repositories in which it counts, as `layers_noted` has them
+
+
+def layers_noted(leaves: Iterable[Leaf]) -> list[tuple[bytes, tuple[str, ...]]]:
+    """The layers that may be stopped, by the leaves of `in_any_compression`. Each has the names
+    in which that counts, as `tokens.is_among` takes them.
+    """
     holds = (hold for it in leaves if type(it) is HeldBytes for hold in it.holds)
-    return [digest for it in holds if (digest := digest_in(it.via))]
+    return [(digest, it.versions or ("*",)) for it in holds if (digest := digest_in(it.via))]
 
 
 def copies_digest(kind: str, parts: Sequence[bytes]) -> bytes | None:

@@ -23,7 +23,9 @@ _GAPS = {
     "manifest": "its manifest could not be read, so copies with another manifest are not stopped."
     " If it is an image, stop its ID too, {}, and if not, its files",
     "layer": "this layer was not unpacked, so images that have it in another compression are not"
-    " stopped. That takes its bytes, and a token without prefixes",
+    " stopped. That takes its bytes",
+    "prefixes": "images that have this layer in another compression are stopped only in the"
+    " repositories that your token may stop. For all, repeat this with a token without prefixes",
     "unknown": "no file here has this digest. If it is an image's index, it could not be read, and"
     " its platforms are not stopped: stop them too, or name it as pkg:oci/REPOSITORY@{}",
 }

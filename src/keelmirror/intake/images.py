@@ -78,7 +78,7 @@ class ImageAdmitter:
         self._takes, self._looks = Rounds(GAP_SECONDS), Rounds(0)
         self._turns = {it: asyncio.Semaphore(SPOOLED_BLOBS) for it in registries}
         self._unread = UnreadIndexes(reconciler, self._list_if_there)
-        self._layers = StoppedLayers(reconciler, spool, self._download)
+        self._layers = StoppedLayers(reconciler, saver, spool, self._download)
         self._caller, self._moved = (
             caller,
             MovedTags(self._leaves, self._admit, self._read_admitted),

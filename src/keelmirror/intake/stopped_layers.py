@@ -2,39 +2,37 @@
 
 import asyncio
 import tempfile
-import time
-import zlib
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
-import pyzstd
-
-from keelmirror.ecosystems.archives import hash_file
 from keelmirror.ecosystems.oci.layers import unpacked_digest
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError
+from keelmirror.errors import Damaged, KeelError
 from keelmirror.intake.reconcile import Reconciler
+from keelmirror.intake.saving import Saver
 from keelmirror.intake.web import Trouble
 from keelmirror.intake.work import Flights
 from keelmirror.verify.leaves import Release, tombstone_key
+from keelmirror.wire.writes import Unpacked
 
 ANSWER_SECONDS = 5  # after which the asker is told to ask again
 KEPT_SECONDS = 30
-UNPACKING_SECONDS = 600
 AT_ONCE = 2
 
 
 class StoppedLayers:
-    """`download` writes a repository's blob to a path. Nothing of it is admitted or kept."""
+    """`download` writes a repository's blob to a path. Only its unpacked digest is kept."""
 
     def __init__(
         self,
         reconciler: Reconciler,
+        saver: Saver,
         spool: Path,
         download: Callable[[Target, bytes, Path], Awaitable[None]],
     ) -> None:
         self._reconciler, self._spool, self._download = reconciler, spool, download
+        self._saver = saver
         self._flights: Flights[bytes | None] = Flights(KEPT_SECONDS)
         self._turns = asyncio.Semaphore(AT_ONCE)
 
@@ -57,7 +55,9 @@ class StoppedLayers:
                     async with self._turns:
                         with tempfile.NamedTemporaryFile(dir=self._spool) as spool:
                             await self._download(repository, layer, path := Path(spool.name))
-                            return await asyncio.to_thread(_unpacked, path, layer)
+                            unpacked = await asyncio.to_thread(_unpacked, path, layer)
+                    await self._saver.save([Unpacked(layer, unpacked)])
+                    return unpacked
                 except KeelError as error:
                     trouble = error
         if trouble:
@@ -66,14 +66,10 @@ class StoppedLayers:
 
 
 def _unpacked(path: Path, layer: bytes) -> bytes:
-    if hash_file(path)[0].digest != layer:
-        raise Trouble("upstream sends other bytes for it")
-    deadline = time.monotonic() + UNPACKING_SECONDS
     try:
         with path.open("rb") as file:
-            digest = unpacked_digest(file, lambda: time.monotonic() < deadline)
-    except (OSError, EOFError, zlib.error, pyzstd.ZstdError) as error:
+            return unpacked_digest(file, layer)
+    except Damaged:
+        raise Trouble("upstream sends other bytes for it") from None
+    except OSError as error:
         raise Trouble(f"it cannot be unpacked: {error}") from None
-    if not digest:
-        raise Trouble(f"unpacking it takes over {UNPACKING_SECONDS} s")
-    return digest

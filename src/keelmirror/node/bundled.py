@@ -22,6 +22,7 @@ from keelmirror.errors import KeelError
 from keelmirror.node.series import and_builds
 from keelmirror.node.stops import summarize, summarize_together
 from keelmirror.node.time_slices import TimeSlicer
+from keelmirror.trust.tokens import is_among
 from keelmirror.verify.leaves import Entry, State, own_key, tombstone_key
 from keelmirror.verify.verdict import is_stopped
 from keelmirror.wire.incidents import Summary
@@ -44,7 +45,8 @@ def _stopped_layers(view: View, store: BlobStore, file: Entry) -> Iterator[tuple
     config = read_config(bytes(store.read(parts[0]) or b"")) if parts else None
     for layer in config.layers if config else ():
         key = in_any_compression(layer)
-        for digest in (key, *layers_noted(view.at(tombstone_key(key)))):
+        noted, own = layers_noted(view.at(tombstone_key(key))), f"{file.ecosystem}/{file.project}"
+        for digest in (key, *(it for it, names in noted if is_among(own, names))):
             if (ruling := Target(digest=digest).ruling(view.at(tombstone_key(digest)))).stopped:
                 yield Target(digest=layer), Summary(ruling.state, ruling.reason, False)
 

@@ -75,13 +75,16 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
         return name.startswith(self.prefixes) or name in self.names
 
     def may_stop(self, name: str) -> bool:
-        return any(
-            name.startswith(it[:-1]) if it.endswith("*") else name == it for it in self.stoppable
-        )
+        return is_among(name, self.stoppable)
 
     @property
     def stops_any(self) -> bool:
         return "*" in self.stoppable
+
+
+def is_among(name: str, patterns: tuple[str, ...]) -> bool:
+    """Those are whole names, and starts that are followed by `*`."""
+    return any(name.startswith(it[:-1]) if it.endswith("*") else name == it for it in patterns)
 
 
 Logins = dict[str, Grant]  # by token id

@@ -118,13 +118,6 @@ class Stop(Op, frozen=True):
     proposer: str = ""  # as in Hold. Only the leader sets it
 
 
-class LayerHold(Stop, frozen=True):
-    """Of a layer that the leader could not unpack, and intake has."""
-
-    action: Literal["hold"]
-    unpacked: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
-
-
 class Delete(Op, frozen=True):
     """Take a version or a file out of the listings, or with `undo` put it back."""
 
@@ -278,6 +271,13 @@ class Compared(Op, frozen=True):
     outcome: Annotated[str, msgspec.Meta(max_length=1000)]
 
 
+class Unpacked(Op, frozen=True):
+    """Record the unpacked digest of a stopped layer that only an upstream has."""
+
+    layer: Digest
+    unpacked: Digest
+
+
 class Inspected(Op, frozen=True):
     """Record that an admitted file's manifest names exactly what it bundles."""
 
@@ -347,6 +347,7 @@ IntakeOp = (
     | Removal
     | FeedRead
     | Compared
+    | Unpacked
     | Inspected
     | Misdescribed
 )
@@ -357,7 +358,6 @@ AnyOp = (
     | GiveBack
     | Reveal
     | Stop
-    | LayerHold
     | Delete
     | Tag
     | Notice
@@ -416,7 +416,8 @@ class Unread(msgspec.Struct, frozen=True):
 
     position: int  # of the op
     # A manifest's copies, a layer in other compressions, or the platforms of what may be an index.
-    kind: Literal["manifest", "layer", "unknown"]
+    # With "prefixes", the other compressions in repositories that its token may not stop.
+    kind: Literal["manifest", "layer", "unknown", "prefixes"]
     digest: str  # for a manifest, that of its configuration
 
 

@@ -11,11 +11,14 @@ from msgspec.structs import replace
 
 from keelmirror.authority.rules import image_holds
 from keelmirror.authority.rules.overlay import Overlay
+from keelmirror.authority.rules.steps import StopStep
+from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import (
     Kind,
     copies_digest,
     copies_digests,
     holds_for_copy,
+    in_any_compression,
     version_of,
 )
 from keelmirror.ecosystems.targets import Target
@@ -32,6 +35,8 @@ from keelmirror.verify.leaves import (
 )
 from keelmirror.verify.verdict import Verdict
 from keelmirror.wire.writes import MAX_REASON
+
+UNPACKED = "unpacked"  # the settings with each layer's unpacked digest, by its own in hex
 
 
 def stops_of(plan: Overlay, copy: Entry, links: Links) -> Iterator[Verdict]:
@@ -69,9 +74,31 @@ def to_mark(plan: Overlay, kind: str, parts: tuple[bytes, ...]) -> Target:
     return Target(digest=parts[0] if kind == Kind.IMAGE else min(parts, key=plan.count_naming))
 
 
-def note_layer(plan: Overlay, layer: bytes, unpacked: bytes) -> None:
-    """An ended hold leads from `unpacked` to a held layer, whose own leaf says if it still is."""
-    note = Hold(HoldSource.PERSON, status=HoldStatus.ENDED, via=version_of(layer))
-    if type(stop := plan.stop_of(unpacked) or HeldBytes(unpacked)) is HeldBytes:
-        others = (it for it in stop.holds if it != note)
-        plan.put(tombstone_key(unpacked), replace(stop, holds=(*others, note)))
+def record(plan: Overlay, layer: bytes, unpacked: bytes) -> None:
+    """Only for a digest that a node has computed from the bytes, and never a publisher's word."""
+    plan.put_setting(UNPACKED, layer.hex(), unpacked)
+
+
+def stop_other_compressions(
+    plan: Overlay, step: StopStep, unpacked: bytes, *, was_stopped: bool
+) -> None:
+    """After the stop of a layer. A revocation becomes a tombstone at `in_any_compression`.
+
+    Otherwise an ended hold there leads to the layer's own leaf, which says if it is still stopped.
+    For a token with prefixes it has those as its `versions`, and counts only in their repositories.
+    """
+    layer = step.target.digest or b""
+    key = tombstone_key(digest := in_any_compression(unpacked))
+    stop = plan.stop_of(digest) or HeldBytes(digest)
+    if unpacked in UBIQUITOUS or type(stop) is not HeldBytes:
+        return
+    if not step.limited and type(plan.stop_of(layer)) is Tombstone:
+        if step.op.action == "revoke":  # a hold must not make a team's revocation everyone's
+            plan.amend(key, Tombstone(digest, step.op.reason))
+        return
+    via, names = version_of(layer), step.limited.stoppable if step.limited else ()
+    old = next((it for it in stop.holds if it.via == via), None)
+    if old and was_stopped and names:  # the earlier stop still reaches what it did
+        names = old.versions and tuple(dict.fromkeys(old.versions + names))
+    note = Hold(HoldSource.PERSON, status=HoldStatus.ENDED, versions=names, via=via)
+    plan.put(key, replace(stop, holds=(*(it for it in stop.holds if it is not old), note)))

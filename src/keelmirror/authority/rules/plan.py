@@ -5,6 +5,7 @@ from typing import cast
 import msgspec
 
 from keelmirror.authority.rules import (
+    copies,
     deleting,
     logins,
     marking,
@@ -77,6 +78,8 @@ class DeltaPlan(Overlay):
         self.unfinished, self.unreleased, self.oversized, more = [], [], False, False
         if isinstance(step, Add) and step.admits:
             self.licenses[step.key, step.entry.digest] = step.license
+            if step.unpacked:
+                copies.record(self, step.entry.digest, step.unpacked)
         if isinstance(step, Add) and not step.upstream:
             publishing.publish(self, step, self.now)
         elif isinstance(step, StopStep):

@@ -47,6 +47,7 @@ from keelmirror.wire.writes import (
     Set,
     SignIn,
     SignOut,
+    Unpacked,
 )
 
 MAX_SETTING_BYTES = 1 << 20
@@ -77,6 +78,7 @@ class Add(NamedTuple):
     subject: bytes | None = None  # the manifest that it is about
     beside: bool = False  # it is the company's own build in an upstream's project
     license: str | None = None  # once the leader has read it, which it does only for a policy
+    unpacked: bytes = b""  # of an image's blob, if the leader has computed that digest
 
     @property
     def admits(self) -> bool:
@@ -93,7 +95,7 @@ class Read(NamedTuple):
     """What the leader has learned from the bytes of a stop's target: see `image_copies`."""
 
     kinds: tuple[tuple[bytes, Kind], ...] = ()  # of manifests whose entries have none, or another
-    unpacked: bytes = b""  # of a layer, as `in_any_compression` gives it
+    unpacked: bytes = b""  # the digest of a layer's unpacked form
 
 
 class StopStep(NamedTuple):
@@ -205,7 +207,15 @@ class Edit(NamedTuple):
 
 
 IntakeStep = (
-    Announce | Add | DescribeStep | AdviseStep | RemovalStep | FeedRead | Compared | InspectedStep
+    Announce
+    | Add
+    | DescribeStep
+    | AdviseStep
+    | RemovalStep
+    | FeedRead
+    | Compared
+    | InspectedStep
+    | Unpacked
 )
 PolicyStep = writes.ApplyPolicy | writes.Assess | WaiveStep | JudgeStep
 SettingStep = Rotate | Set | SignIn | SignOut
@@ -332,7 +342,7 @@ def _from_upstream(op: writes.IntakeOp, grant: Grant) -> Step:
         size = len(encode(op)) + len(op.notices) * (64 + len(op.project))
         if size > writes.MAX_LEAF_BYTES:
             raise KeelError(f"what upstream says of {op.project[:300]} is too large")
-    if isinstance(op, FeedRead | Compared | Announce):
+    if isinstance(op, FeedRead | Compared | Announce | Unpacked):
         return op
     if isinstance(op, writes.Describe) and (page := op.document):
         _check_blob(op.project, "page", page, MAX_DOCUMENT)

@@ -144,17 +144,16 @@ def stop(plan: Overlay, step: StopStep) -> None:
     within = plan.naming(target.digest, MAX_LISTED) if target.digest else plan.files_of(target)
     is_named = is_linked(target) and presence(plan, step, within) == "named"
     full = plan.files + ENTRY_FILES
+    was_stopped = bool(read.unpacked) and images.of_bytes(plan, target.digest or b"").stopped
     _stop(plan, step, within)
+    if read.unpacked:
+        copies.stop_other_compressions(plan, step, read.unpacked, was_stopped=was_stopped)
     if not (own := target.digest or (is_linked(target) and digest_in(target.version))):
         return
     if op.action != "revoke":
         _hold_or_release_image(plan, step, [it for it in within if it[1].digest == own])
-        if read.unpacked:
-            copies.note_layer(plan, own, read.unpacked)
         for digest, _ in read.kinds:  # a platform that was held already is not marked again
             sweep(plan, Target(digest=digest))
-    elif read.unpacked:
-        _revoke_variant(plan, step, read.unpacked, has_room=True)
     elif (is_named and not limited) or images.is_manifest(plan, own, within):
         variants = variants_below(plan, target).digests
         for digest in (*[own] * is_named, *variants):

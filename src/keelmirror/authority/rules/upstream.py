@@ -7,7 +7,7 @@ from operator import itemgetter
 
 from msgspec.structs import replace
 
-from keelmirror.authority.rules import image_holds, images, overruling, policy, sparing
+from keelmirror.authority.rules import copies, image_holds, images, overruling, policy, sparing
 from keelmirror.authority.rules.joining import latest_dates, sparing_later, undated
 from keelmirror.authority.rules.marking import (
     active,
@@ -66,6 +66,12 @@ def take(plan: Overlay, step: IntakeStep, now: int) -> None:
         return
     if isinstance(step, writes.Compared):
         plan.put_setting(COMPARISON_SETTINGS, step.project, step.outcome.encode())
+        return
+    if isinstance(step, writes.Unpacked):  # where the leader has the bytes, its own word counts
+        is_stored = any(it.has_bytes for _, it in plan.entries_of(step.layer))
+        is_known = is_stored or plan.setting(copies.UNPACKED, step.layer.hex())
+        if images.of_bytes(plan, step.layer).stopped and not is_known:
+            copies.record(plan, step.layer, step.unpacked)
         return
     if isinstance(step, writes.Announce):
         plan.put_setting(INTAKE_SETTINGS, step.node, encode(step.announcement))

@@ -1,52 +1,58 @@
 """What the leader reads for the stop of an image, so that it reaches copies: see `rules.copies`.
 
 A manifest's entry says what kind it is. Earlier releases left that out, and a configuration may
-show that an image is none. Of a layer, the digest of its unpacked form is read.
+show that an image is none. A layer's unpacked digest is on record, as a rule: see `unpacking`.
 """
 
 import asyncio
 import time
 from collections.abc import Callable
-from contextlib import aclosing, suppress
-from io import BytesIO
-from tempfile import TemporaryFile
-from typing import IO
+from contextlib import suppress
+from typing import NamedTuple
 
+from keelmirror.authority.blobs.opening import open_stored
 from keelmirror.authority.blobs.origin import OriginStore
 from keelmirror.authority.blobs.stores.contents import is_admitted
+from keelmirror.authority.rules import copies
 from keelmirror.authority.rules.images import is_only_part, links_of, manifests_of
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.steps import Read, Step, StopStep
+from keelmirror.authority.serving.unpacking import Unpacker
 from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import (
     Kind,
     digest_in,
-    in_any_compression,
     is_linked,
     variants_below,
     version_of,
 )
-from keelmirror.ecosystems.oci.layers import unpacked_digest
 from keelmirror.ecosystems.oci.manifests import MAX_BYTES, BadManifest, read_config, read_manifest
-from keelmirror.errors import KeelError
 from keelmirror.node.lanes import each
 from keelmirror.verify.digests import matches
 from keelmirror.verify.leaves import Blob, Tombstone
-from keelmirror.wire.frames import INLINE_LIMIT
-from keelmirror.wire.writes import LayerHold, Unread
+from keelmirror.wire.writes import Unread
 
 WAIT_SECONDS, TICK_SECONDS = 10, 0.25  # for all the files of one write
 AT_ONCE = 32
-_Read = Callable[[IO[bytes]], bytes]
+
+
+class SlowLayer(NamedTuple):
+    """One that is still being unpacked when its stop is saved."""
+
+    step: StopStep
+    work: "asyncio.Future[bytes]"
 
 
 class Identities:
-    """For one write."""
+    """For one write. Without an `unpacker`, as for a preview, it unpacks nothing."""
 
-    def __init__(self, origin: OriginStore, advanced: Callable[[], None]) -> None:
-        self._origin, self._advanced = origin, advanced
+    def __init__(
+        self, origin: OriginStore, advanced: Callable[[], None], unpacker: Unpacker | None = None
+    ) -> None:
+        self._origin, self._advanced, self._unpacker = origin, advanced, unpacker
         self._left, self._counted_at = float(WAIT_SECONDS), 0.0
         self.unread: list[Unread] = []  # since the caller last emptied it
+        self.slow: list[SlowLayer] = []
 
     async def added_to(self, plan: Overlay, steps: list[Step]) -> list[Step]:
         if len(steps) == 1:  # with no task, which would take a burst's write out of its turn
@@ -74,17 +80,21 @@ class Identities:
 
     async def _of_layer(self, plan: Overlay, step: StopStep, layer: bytes) -> bytes:
         users = (links_of(plan, *it).parts for it in plan.naming(layer, 1))
-        is_erased = type(plan.stop_of(layer)) is Tombstone and plan.entries_of(layer)
-        if is_erased or not any(layer in it[1:] for it in users):
+        if not any(layer in it[1:] for it in users):
             return b""
-        unpacked = step.op.unpacked if type(step.op) is LayerHold else b""
-        # The catalog cannot tell whose images that reaches, so no team's token does it.
-        if not (step.limited or unpacked):
-            unpacked = await self._read(plan, layer, self._unpacked_digest)
-        if step.limited or not unpacked:
+        unpacked = plan.setting(copies.UNPACKED, layer.hex())
+        if not unpacked and (blob := _stored(plan, layer)):
+            if not self._unpacker:
+                return b""
+            # The wait is for a store's copy, which the revocation would erase.
+            if not await self._in_time(work := self._unpacker.start(blob)):
+                self.slow.append(SlowLayer(step, work))
+            unpacked = work.result() if work.done() else b""
+        if not unpacked:
             self.unread.append(Unread(0, "layer", version_of(layer)))
-            return b""
-        return b"" if unpacked in UBIQUITOUS else in_any_compression(unpacked)
+        if step.limited:
+            self.unread.append(Unread(0, "prefixes", version_of(layer)))
+        return unpacked or b""
 
     async def _new_kind(self, plan: Overlay, step: StopStep, manifest: bytes) -> Kind | None:
         """None if its entries are right as they are, or if it cannot be read."""
@@ -107,46 +117,32 @@ class Identities:
         return None if stated == {kind} else kind
 
     async def _small(self, plan: Overlay, digest: bytes) -> bytes:
-        data = await self._read(plan, digest, lambda it: it.read(MAX_BYTES))
-        return data if matches(data, digest) else b""
-
-    def _unpacked_digest(self, layer: IO[bytes]) -> bytes:
-        return unpacked_digest(layer, lambda: self._left)
-
-    async def _read(self, plan: Overlay, digest: bytes, read: _Read) -> bytes:
         """Nothing, unless this replica's disk or a store gives the file in time."""
-        blob = next((it.blob for _, it in plan.entries_of(digest) if is_admitted(it)), None)
-        if not (blob and self._left):
+        if not (self._left and (blob := _stored(plan, digest))) or blob.size > MAX_BYTES:
             return b""
-        reading = asyncio.ensure_future(self._from_anywhere(blob, read))
+        reading = asyncio.ensure_future(self._content(blob))
         try:
-            while self._left and not reading.done():
-                began = time.monotonic()
-                await asyncio.wait([reading], timeout=TICK_SECONDS)
-                began, self._counted_at = max(began, self._counted_at), time.monotonic()
-                # A pause of the whole process counts as one tick.
-                self._left = max(0, self._left - min(self._counted_at - began, TICK_SECONDS))
-                self._advanced()
-            return reading.result() if reading.done() and not reading.exception() else b""
+            return reading.result() if await self._in_time(reading) else b""
         finally:
             reading.cancel()
 
-    async def _from_anywhere(self, blob: Blob, read: _Read) -> bytes:
-        with suppress(FileNotFoundError):
-            return await asyncio.to_thread(self._from_disk, blob, read)
-        for store in (it for it in self._origin.stores if not it.down):
-            folder = self._origin.signed_catalog.config.dir
-            with suppress(KeelError, KeyError, OSError), TemporaryFile(dir=folder) as file:
-                async with aclosing(store.large(blob, 0, blob.size)) as chunks:
-                    async for chunk in chunks:
-                        await asyncio.to_thread(file.write, chunk)
-                file.seek(0)
-                return await asyncio.to_thread(read, file)
+    async def _content(self, blob: Blob) -> bytes:
+        if file := await open_stored(self._origin, blob):
+            with file, suppress(OSError):
+                if matches(data := await asyncio.to_thread(file.read), blob.digest):
+                    return data
         return b""
 
-    def _from_disk(self, blob: Blob, read: _Read) -> bytes:
-        store = self._origin.store
-        if small := blob.size <= INLINE_LIMIT and store.read(blob.digest):
-            return read(BytesIO(small))
-        with open(store.own_file(blob.digest), "rb") as file:
-            return read(file)
+    async def _in_time(self, work: "asyncio.Future[bytes]") -> bool:
+        while self._left and not work.done():
+            began = time.monotonic()
+            await asyncio.wait([work], timeout=TICK_SECONDS)
+            began, self._counted_at = max(began, self._counted_at), time.monotonic()
+            # A pause of the whole process counts as one tick.
+            self._left = max(0, self._left - min(self._counted_at - began, TICK_SECONDS))
+            self._advanced()
+        return work.done()
+
+
+def _stored(plan: Overlay, digest: bytes) -> Blob | None:
+    return next((it.blob for _, it in plan.entries_of(digest) if is_admitted(it)), None)

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import AsyncExitStack
-from functools import cache
+from functools import cache, partial
 from itertools import islice
 from typing import TypeGuard, TypeVar
 
@@ -13,6 +13,7 @@ from msgspec.structs import astuple, replace
 from keelmirror.authority.blobs.origin import NoRoom
 from keelmirror.authority.replication.sequencer import Deposed, Sequencer, WriteJob
 from keelmirror.authority.rules import (
+    copies,
     images,
     late_publishes,
     migration,
@@ -35,6 +36,7 @@ from keelmirror.authority.rules.second_person import SecondPersonRule, limit_of
 from keelmirror.authority.rules.steps import (
     Add,
     DescribeStep,
+    Edit,
     Objection,
     Step,
     StopStep,
@@ -42,9 +44,10 @@ from keelmirror.authority.rules.steps import (
     step_of,
 )
 from keelmirror.authority.serving.deleting import save_deletions
-from keelmirror.authority.serving.image_copies import Identities
+from keelmirror.authority.serving.image_copies import Identities, SlowLayer
 from keelmirror.authority.serving.policy.keeper import PolicyKeeper
 from keelmirror.authority.serving.receipts import Backing, Copier
+from keelmirror.authority.serving.unpacking import Unpacker, reporting
 from keelmirror.blobs.store import DiskTrouble
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.generic import UBIQUITOUS
@@ -76,7 +79,11 @@ LOOK_BACK_BYTES = 32 << 20
 
 
 async def serve_write(
-    sequencer: Sequencer, copier: Copier, keeper: PolicyKeeper, request: web.Request
+    sequencer: Sequencer,
+    copier: Copier,
+    keeper: PolicyKeeper,
+    unpacker: Unpacker,
+    request: web.Request,
 ) -> web.StreamResponse:
     grant = request[GRANT]
     if not {"publish", "revoke", "delete", "admin", "intake", "replica"} & set(grant.scopes):
@@ -102,7 +109,7 @@ async def serve_write(
     async def save(write: Write) -> Outcome:  # its time slice starts with its task
         if writes.Delete in map(type, write.ops):
             return await save_deletions(sequencer, write, grant, advanced.set, is_granted)
-        writing = Writing(sequencer, copier, advanced.set, is_granted, saved, keeper)
+        writing = Writing(sequencer, copier, advanced.set, is_granted, saved, keeper, unpacker)
         return await writing.run(write, grant, burst=advanced)
 
     work = asyncio.gather(*map(save, burst))
@@ -161,6 +168,14 @@ def _dated(op: writes.AnyOp, sent_at: int) -> writes.AnyOp:
     return replace(op, seen=op.seen or sent_at) if _is_revocation(op) else op
 
 
+def _reaching(step: StopStep, unpacked: bytes) -> Edit:
+    def reach(plan: DeltaPlan) -> None:
+        copies.record(plan, step.target.digest or b"", unpacked)
+        copies.stop_other_compressions(plan, step, unpacked, was_stopped=False)
+
+    return Edit(reach)
+
+
 def _has_blobs(step: Step) -> TypeGuard[Add | DescribeStep]:
     return type(step) is Add or (type(step) is DescribeStep and bool(step.blobs))
 
@@ -174,8 +189,10 @@ class Writing:
         is_granted: Callable[[], bool],
         saved: Callable[[], DeltaPlan] | None = None,  # only for reading
         keeper: PolicyKeeper | None = None,
+        unpacker: Unpacker | None = None,
     ) -> None:
-        self._keeper = keeper
+        self._keeper, self._unpacker = keeper, unpacker
+        self._slow: list[SlowLayer] = []
         self._is_granted, self._saved = is_granted, saved or sequencer.plan
         self._sequencer, self._copier, self._advanced = sequencer, copier, advanced
         self._pace = TimeSlicer(advanced)
@@ -236,6 +253,8 @@ class Writing:
                     return await self._unchanged(Tally(job.tally.changed))
                 if adds and self._keeper:
                     job.steps = await self._keeper.with_licenses(job.steps, self._pace)
+                if adds and self._unpacker:
+                    job.steps = await self._unpacker.with_digests(job.steps, self._advanced)
                 if job.needs_reservation and not await self._reserve(job, write, stack):
                     return await self._unchanged(Tally(changed))
                 for latest in self._latest.values():
@@ -261,7 +280,21 @@ class Writing:
             await self._report_releases(self._sequencer.plan(), job.tally)
         if adds and self._keeper:
             job.index = await self._keeper.judge_waiting(self._sequencer, job.steps) or job.index
+        if self._slow and self._unpacker:
+            await self._finish_layers(self._unpacker, job)
         return self._outcome(job, job.tally, [])
+
+    async def _finish_layers(self, unpacker: Unpacker, job: WriteJob) -> None:
+        """Their own stops are saved, and those of their other compressions follow."""
+        finishing = {
+            str(step.target): unpacker.finish(self._sequencer, work, partial(_reaching, step))
+            for step, work in self._slow
+        }
+        done = {it for it, work in finishing.items() if await reporting(work, self._advanced)}
+        await self._sequencer.submit(last := WriteJob())
+        job.version, job.index = self._sequencer.signed_catalog.view().version, last.index
+        unread = self._report.unread_bytes
+        unread[:] = [it for it in unread if not (it.kind == "layer" and it.digest in done)]
 
     def _note_awaiting(self, awaiting: list[int], write: Write, job: WriteJob) -> None:
         """A revocation that has become a hold can be overtaken like one."""
@@ -320,7 +353,9 @@ class Writing:
         """Its plan ends with it, since a plan keeps a version of the catalog from being reused."""
         plan, steps, pace = self._saved().fresh(), list[Step](), self._pace
         trial, tagged = write.preview or _needs_trial(write, grant), set[tuple[bytes, str]]()
-        identities = Identities(self._copier.origin, self._advanced)
+        unpacker = None if write.preview else self._unpacker
+        identities = Identities(self._copier.origin, self._advanced, unpacker)
+        self._slow = identities.slow
         if deferral:
             plan.begin(deferral.tally)
         for position, op in enumerate(write.ops):

@@ -14,7 +14,7 @@ from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import in_any_compression, version_of
 from keelmirror.errors import KeelError
 from keelmirror.wire.queries import UNPACKED, UpstreamQuery
-from keelmirror.wire.writes import LayerHold, Outcome, Stop, Unread
+from keelmirror.wire.writes import Outcome, Stop, Unread
 
 SECONDS = 900  # for all of a command's layers. Their own stops are saved by then
 
@@ -33,12 +33,13 @@ async def stop_other_compressions(
             return
         if unpacked not in UBIQUITOUS:
             op = replace(ops[layer.position], seen=ops[layer.position].seen or saved_at)
-            if op.action == "revoke" and layer.position not in outcome.awaiting:
+            has_prefixes = replace(layer, kind="prefixes") in outcome.unread_bytes
+            if op.action == "revoke" and not (has_prefixes or layer.position in outcome.awaiting):
                 op = replace(op, target=version_of(in_any_compression(unpacked)))
             else:
-                op = LayerHold("hold", op.target, op.reason, seen=op.seen, unpacked=unpacked)
+                op = Stop("hold", op.target, op.reason, seen=op.seen)  # intake has recorded it
             saved = await writer.write([op], False, partial=True)
-            if any(it.kind == "layer" for it in saved.unread_bytes):  # the token has prefixes
+            if any(it.kind == "layer" for it in saved.unread_bytes):
                 return
             awaiting = sorted({*outcome.awaiting, *[layer.position] * bool(saved.awaiting)})
             outcome = replace(outcome, version=saved.version, index=saved.index, awaiting=awaiting)

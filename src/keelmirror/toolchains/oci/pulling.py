@@ -31,6 +31,7 @@ from keelmirror.toolchains.oci.routes import OciProblem
 from keelmirror.toolchains.oci.staging import Staging
 from keelmirror.toolchains.oci.verdict import stopped_layers
 from keelmirror.toolchains.registry.interface import Exchange, Problem, json_answer
+from keelmirror.trust.tokens import is_among
 from keelmirror.verify.leaves import Blob, Release
 from keelmirror.wire.writes import Tag
 
@@ -118,9 +119,10 @@ async def _refuse_stopped_layers(exchange: Exchange, manifest: Target, config: B
     file = file_by_digest(manifest, config.digest, BLOB).with_digest(config.digest)
     if config.size <= MAX_BYTES and (found := read_config(await exchange.content(file))):
         look_up = partial(exchange.client.lookup, from_upstream=False)
-        for layer, stop in (await stopped_layers(look_up, found.layers)).items():
-            reason = f"{stop.reason} (in {layer}, when unpacked)"
-            raise Refused([stop._replace(package=str(manifest.release), reason=reason)])
+        for stop, names in await stopped_layers(look_up, found.layers):
+            if is_among(f"{OCI.name}/{manifest.project}", names):
+                reason = f"{stop.reason} (in {stop.package}, when unpacked)"
+                raise Refused([stop._replace(package=str(manifest.release), reason=reason)])
 
 
 async def _have_read(exchange: Exchange, file: Target) -> None:

@@ -6,6 +6,7 @@ from contextlib import suppress
 from keelmirror.client.freshness.refusals import refusal_of
 from keelmirror.ecosystems.linked import (
     MANIFEST,
+    LayerStop,
     file_by_digest,
     in_any_compression,
     layers_noted,
@@ -13,7 +14,7 @@ from keelmirror.ecosystems.linked import (
 )
 from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError, Refusal
+from keelmirror.errors import KeelError
 from keelmirror.verify.leaves import Entry, Leaf
 
 LookUp = Callable[[Sequence[Target]], Awaitable[Sequence[list[Leaf]]]]
@@ -33,17 +34,18 @@ def image_targets(digests: Iterable[bytes], repositories: Iterable[str] = ()) ->
     return [*named, *(Target(digest=it) for it in digests)]
 
 
-async def stopped_layers(look_up: LookUp, unpacked: Iterable[bytes]) -> dict[str, Refusal]:
+async def stopped_layers(look_up: LookUp, unpacked: Iterable[bytes]) -> list[LayerStop]:
     """Those that are revoked or held in any compression, by their unpacked digests."""
-    stops: dict[str, Refusal] = {}
-    asked = [(Target(digest=in_any_compression(it)), version_of(it)) for it in set(unpacked)]
-    for _ in range(2):  # the first answer leads to the layers that have been held
-        found, noted = await look_up([it for it, _ in asked]) if asked else [], []
-        for (target, layer), leaves in zip(asked, found, strict=True):
+    stops, everywhere = list[LayerStop](), tuple[str, ...]("*")
+    asked = [(in_any_compression(it), version_of(it), everywhere) for it in set(unpacked)]
+    for _ in range(2):  # the first answer leads to the layers that may be stopped
+        targets, noted = [Target(digest=it) for it, *_ in asked], []
+        found = await look_up(targets) if asked else []
+        for target, (_, layer, names), leaves in zip(targets, asked, found, strict=True):
             # A blob's entry is also held with its image, which says nothing of other images.
             ruling = target.ruling([it for it in leaves if type(it) is not Entry])
             if ruling.stopped and (refusal := refusal_of(target, ruling)):
-                stops[layer] = refusal._replace(package=layer)
-            noted += [(Target(digest=it), layer) for it in layers_noted(leaves)]
+                stops.append(LayerStop(refusal._replace(package=layer), names))
+            noted += [(it, layer, within) for it, within in layers_noted(leaves)]
         asked = noted
     return stops
