@@ -1,3 +1,3 @@
 """A package mirror network in which a revoked package stops installing everywhere."""
 
-__version__ = "0.6.0.dev0"
+__version__ = "0.6.0"
