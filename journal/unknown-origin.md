@@ -48,6 +48,9 @@ The rule is for Python and npm. A Go proxy or a Maven repository in a folder is 
   last 4 MiB, and the whole wheel only if that differs.
 - Hashes are compared as sets. Paths would need each installer's rules for `.data` folders and each backend's for `src/`, and sets let a pure build be matched with its sdist.
 - Python's own pip is compared with the wheel in `ensurepip`, since Debian patches it and a cluster may have no upstream. There RECORDs are compared, because every fresh environment would pay for the hashing.
+- A pip that was upgraded without keel, as by `venv --upgrade-deps`, refused every `keel install` on a cluster with no upstream. Two outside checks showed it, whose environments have a current pip.
+  It now stays with a warning, if neither the catalog nor an upstream has that release and it has laid nothing outside `pip/`. Nothing of it then runs unless somebody starts it, which the rule never denied, so the refusal had protected nobody.
+  `keel check` still reports it. setuptools is not passed so, since it has a `.pth` file and builds import it.
 - The first version refused valid work, which older tests showed: a package that an install script had made, a module folder that links to a checkout in the project, and a script whose first line was `#!python -E`. All pass now.
 - An install remembers each package by its inode and date, and so compares it once. The check always compares.
 - A package with other files than the listed wheels counts as the sdist. So a revoked sdist's build is denied below the gate. That comparison happens only where an sdist is stopped.

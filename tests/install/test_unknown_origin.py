@@ -150,6 +150,19 @@ def test_a_fresh_environments_pip_passes(it):
     it.keel("check", ".")
 
 
+@pytest.mark.parametrize("extra", [{}, {"start.pth": "import os"}])
+def test_an_upgraded_pip_that_nobody_lists_stays_if_it_is_only_pip(it, extra):
+    with_environment(it)
+    version, files = f"9{len(extra)}.0", {"pip/own.py": "1"} | extra
+    unpack(wheel(it.dist, "pip", version, files=files), it.site)
+    said = it.keel("install", code=5 if extra else 0).stderr
+    assert f"pkg:pypi/pip@{version}" in said and ("by name alone" in said) != bool(extra)
+    it.keel("check", ".", code=1)
+    if not extra:
+        it.publish(wheel(it.folder, "pip", version))
+        assert ALLOW in it.keel("install", code=5).stderr
+
+
 def test_an_editable_project_passes(it):
     it.publish(wheel(it.dist, it.name))
     it.lock_editable(it.name)

@@ -19,6 +19,7 @@ class InstalledPackage(NamedTuple):
     read: Callable[[], Files]  # raises one of READ_ERRORS
     stamp: tuple[int, int]  # an inode and a ctime, which change when it is installed again
     may_add: bool = False  # it has an install script, which may have added files
+    is_installer: bool = False  # an environment's own, of which nothing runs unless it is started
 
     def in_memory(self, place: Path) -> "InstalledPackage":
         """For one in a folder that is about to go."""

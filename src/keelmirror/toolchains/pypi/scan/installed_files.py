@@ -51,7 +51,17 @@ def packages_in(holding: Holding) -> Iterator[InstalledPackage]:
             if pins and pins[0].release in wanted:
                 pin = next((it for it in pins if it.digests), pins[0])
                 if not _needs_no_archive(info, pin):
-                    yield InstalledPackage(info, pin, partial(_files_of, info), stamp_of(info))
+                    found = InstalledPackage(info, pin, partial(_files_of, info), stamp_of(info))
+                    yield found._replace(is_installer=_is_only_pip(info, pin))
+
+
+def _is_only_pip(info: Path, pin: Pin) -> bool:
+    own = re.compile(rf"(pip|{re.escape(info.name)})/(?!.*\.\.).*|(\.\./)+bin/pip[\d.]*")
+    with suppress(*READ_ERRORS):
+        if pin.release and pin.release.project == "pip" and not pin.digests:
+            names = [name for name, _ in recorded(info)]
+            return bool(names) and all(map(own.fullmatch, names))
+    return False
 
 
 def _needs_no_archive(info: Path, pin: Pin) -> bool:
