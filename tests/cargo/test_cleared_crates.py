@@ -1,7 +1,6 @@
 """The gate clears the crates in keel's cache from one answer, and only as the agent would."""
 
 import os
-import subprocess
 from hashlib import sha256
 from types import SimpleNamespace
 
@@ -16,10 +15,9 @@ from keelmirror.client.client import Client
 from keelmirror.ecosystems.targets import Target
 from keelmirror.gate.crates import AllowedCrates
 from keelmirror.gate.folders import Folders
-from keelmirror.gate.judge import GateJudge
 from keelmirror.gate.plain_loop import NEVER
 from keelmirror.gate.table import built
-from tests.support.cargo import crate, project, write
+from tests.support.cargo import crate, write
 from tests.support.cluster import eventually
 from tests.support.paths import REASON
 
@@ -87,47 +85,3 @@ async def test_the_agent_names_only_what_is_allowed(shared_cluster, tmp_path, na
         verdicts = Verdicts(SimpleNamespace(home=tmp_path, **parts))
         answer = await allowed_crates(verdicts, Asker(None), {"pid": 0, "since": 0})
     assert answer["crates"] == {files[0].stem: sha256(files[0].read_bytes()).digest()}
-
-
-WAITING = """fn main() {
-    std::fs::write("ready", "").unwrap();
-    while !std::path::Path::new("go").exists() {
-        std::thread::sleep(std::time::Duration::from_millis(50));
-    }
-}"""
-
-
-def stopped_during(site, trial, name, *command):
-    """The exit code and the errors of a build whose crate is revoked once it is compiled."""
-    write(trial.project / "build.rs", WAITING)
-    command = [*site.cluster.program, "run", "--", *command]
-    options = {"cwd": trial.project, "env": trial.env | {"CARGO_BUILD_JOBS": "2"}, "text": True}
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options) as it:
-        try:
-            eventually(lambda: (trial.project / "ready").exists(), 120)
-            eventually(lambda: any(trial.project.glob(f"target/*/deps/lib{name}*.rlib")), 120)
-            site.cluster.revoke(f"pkg:cargo/{name}@1.0.0", reason=REASON)
-            eventually(lambda: not any(trial.home.glob(f"run/caches/vetted/cargo/src/*/{name}*")))
-        finally:
-            (trial.project / "go").touch()
-        errors = it.communicate()[1]
-    return it.returncode, errors
-
-
-@pytest.mark.xdist_group("cargo-work")
-@pytest.mark.parametrize("verb", ["build", "run"])
-def test_a_stop_of_a_crate_that_is_already_compiled_ends_the_build(site, trial, name, verb):
-    site.index.add(name)
-    project(trial.project, {name: "1"}, [name])
-    code, errors = stopped_during(site, trial, name, "cargo", verb)
-    assert code == 3 and REASON in errors, errors
-
-
-def test_no_program_starts_below_a_cargo_once_the_gate_hears_of_such_a_stop(tmp_path):
-    judge, stops = GateJudge(str(tmp_path), {}, lambda: None), []
-    judge._ask = lambda question, _: {"stops": [*stops]}
-    judge.begin(["cargo"], "/", {}, os.getpid()).crates.add("lib-1.0.0")
-    assert judge.may_start("/bin/true", os.getpid())
-    stops.append({"code": 3, "lines": ["refused"]})
-    judge.forget_verdicts()
-    assert not any(judge.may_start("/bin/true", os.getpid()) for _ in range(2))

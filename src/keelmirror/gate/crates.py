@@ -24,6 +24,7 @@ class AllowedCrates:
 
     def __init__(self) -> None:
         self._digests: dict[str, bytes] = {}
+        self.packages: dict[str, bytes] = {}  # by the same names, as a build notes them
         self._asking, self._misses = _thread.allocate_lock(), 0
 
     def clears(self, folder: str, ask: Callable[[], dict[str, bytes]]) -> bool:
@@ -42,12 +43,6 @@ class AllowedCrates:
             return _is_unedited(folder) and _digest_of(f"{home}{_ARCHIVES}{below}.crate") == digest
         except OSError:
             return False
-
-
-def cached_crate(folder: str) -> str:
-    """Its NAME-VERSION, if it lies where Cargo unpacks a registry's crates."""
-    *_, sources, index, name = f"//{folder}".split("/")
-    return name if sources == "src" and index[-17:-16] == "-" else ""
 
 
 def _is_unedited(folder: str) -> bool:

@@ -82,6 +82,7 @@ class Answer:
         self.stops = [*map(Stop, told.get("stops", ()))]
         self.is_settled = not told.get("unsettled")  # or an installer is still writing there
         self.is_unvetted = bool(told.get("unvetted"))  # a cached download, asked about once in use
+        self.packages: dict[str, bytes] = told.get("packages", {})  # of builds, by their places
         self.bystanders = set[int]()  # the processes that have read it, and are not its installer
         self._dates = dates | told.get("unsettled", {})
         # A stop is rare, so it is read again soon: the package may have been replaced in place.
@@ -93,6 +94,12 @@ class Answer:
         if stops:
             self.stops, self._until = self.stops + stops, time.monotonic() + _BRIEFLY
         self.is_unvetted = False
+
+    def package_at(self, path: str) -> list[bytes]:
+        """The one that this file or folder is part of, if any."""
+        while self.packages and path and path not in self.packages:
+            path = path.rpartition("/")[0]
+        return [self.packages[path]] if path in self.packages else []
 
     def holds(self) -> bool:
         dates = self._dates.items()
@@ -214,14 +221,22 @@ class Folders:
             if cache := marks.cache_of(copy):
                 self._areas.setdefault(cache, _Area(True)).arrived.append(copy)
 
-    def clears_crate(self, key: Key, ask: Callable[[Message], Message]) -> bool:
+    def clears_crate(self, key: Key, ask: Callable[[Message], Message]) -> Answer | None:
         """For an installer's own read, at which the agent would also look for edits."""
-        kept, now, date = self._answers, time.time_ns(), changed_at(key[1])
-        if not self._crates.clears(key[1], lambda: ask({"crates": True})["crates"]):
-            return False
+        kept, now, date, crates = self._answers, time.time_ns(), changed_at(key[1]), self._crates
+
+        def digests() -> dict[str, bytes]:
+            told = ask({"crates": True})
+            crates.packages |= told.get("packages", {})
+            return dict(told["crates"])
+
+        if not crates.clears(key[1], digests):
+            return None
+        package = crates.packages.get(key[1].rpartition("/")[2].lower())
+        answer = Answer({key[1]: date}, {"packages": {key[1]: package} if package else {}})
         if not now - _TICK < date <= now:
-            kept[key] = Answer({key[1]: date}, {})
-        return True
+            kept[key] = answer
+        return answer
 
     def clear_around(self, package: str, ask: Callable[[Message], Message]) -> None:
         """Before an npm package is asked about by itself. A first question gets what the agent has

@@ -16,7 +16,7 @@ import time
 
 from keelmirror.gate import bytecode, marks, outputs
 from keelmirror.gate.bare_installs import BareInstalls
-from keelmirror.gate.crates import cached_crate
+from keelmirror.gate.builds import BEFORE_TASK, JVM, Build, Builds
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
 from keelmirror.gate.magics import ARCHIVES, is_plain_script
@@ -57,8 +57,8 @@ class Command:
         self.consulted: dict[bytes, set[str]] = {}
         # Once a daemon of an earlier command may be working for it: the agent's count of refusals.
         self.mark: int | None = None
-        self.crates = set[str]()  # that its own Cargo has read in a cache
-        self.crates_judged = 0  # how often verdicts had been forgotten by then
+        self.own_builds = set[Build]()  # whose exit code is the command's
+        self.stopped_builds = set[Build]()  # running at word of a stop, and not since repeated
         self.has_own_store = False  # it has read a store of pnpm's that is not keel's
         self.kept: list[str] = []  # the copies of what was taken out
         self.downloaded: list[Stop] = []  # the stopped files that it has saved
@@ -88,7 +88,8 @@ class GateJudge:
         self._above: dict[int, list[Command]] = {}
         self._outputs, self._own_copies = outputs.Outputs(), OwnCopies()
         self._telling_copies, self._bare_installs = _thread.allocate_lock(), BareInstalls()
-        self._forgotten = 0  # times
+        self._round, self._builds = 0, Builds(_lineage, forget)  # of verdicts, until forgotten
+        self._packed: dict[str, bytes] = {}  # what each allowed archive is, by its path
         self._first = Command(0)  # for a daemon that has outlived them all
         self._watching, self._watched = _thread.allocate_lock(), set[bytes | None]()
 
@@ -96,8 +97,11 @@ class GateJudge:
         if marks.is_in_metadata(folder):
             return False
         self._note_store(folder)
-        for answer in map(self._folders.known, self._folders.marked(folder)):
+        for key in self._folders.marked(folder):
+            answer = self._folders.known(key)
             if not (answer and answer.is_settled) or answer.is_unvetted or answer.stops:
+                return False
+            if not self._builds.have_read(key[0], answer.packages.values()):
                 return False
         if bytecode.may_have_distant_sources(folder):
             return False
@@ -114,10 +118,14 @@ class GateJudge:
         if folder.endswith(f"/{marks.MODULES}"):
             return False
         self._note_store(folder)
-        for answer in map(self._folders.known, self._folders.holders(folder)):
+        for key in self._folders.holders(folder):
+            answer = self._folders.known(key)
             if not (answer and answer.is_settled) or answer.is_unvetted:
                 return False
             if any(it.reaches(folder) for it in answer.stops):
+                return False
+            inside = answer.packages.values() if key[1] == folder else answer.package_at(folder)
+            if not self._builds.have_read(key[0], inside):
                 return False
         return not bytecode.may_have_distant_sources(folder)
 
@@ -168,8 +176,12 @@ class GateJudge:
         self._started[pid] = (now := time.time_ns()), False
         self._folders.note_links_in(line := command_line(pid), pid)
         words = os.fsdecode(line).split("\0")
-        if not (self._may_run_written(program, words, pid) and self._may_build_on(pid)):
+        self._builds.renew(words, pid)
+        if not self._may_run_written(program, words, pid):
             return False
+        if not self._may_build_on(self._builds.above(pid), pid):
+            return False
+        self._builds.end(pid)
         self._outputs.settle(pid)
         self._bare_installs.settle()
         if kind := outputs.kind_of(program, words):
@@ -183,6 +195,14 @@ class GateJudge:
         self._started[pid] = now, answer["installs"]
         if answer["needs launcher"] and self._mend_start(program, pid):
             return True
+        if marks.DAEMON in call:
+            self._builds.begin(Build(pid, JVM, is_daemon=True))
+        elif ecosystem := answer.get("builds"):
+            self._builds.begin(build := Build(pid, ecosystem))
+            command.own_builds.update([build] if facts["launched"] else [])
+            for each in self._commands_above(pid):
+                earlier = (it for it in [*each.stopped_builds] if it.ecosystem == ecosystem)
+                each.stopped_builds.difference_update([it for it in earlier if not it.is_running()])
         if answer["caught up"]:
             self.forget_verdicts()
         for each in self._commands_above(pid):
@@ -211,18 +231,25 @@ class GateJudge:
                 for each in above:
                     each.judged |= dict.fromkeys((*others, *clear), began)
 
-    def _may_build_on(self, pid: int) -> bool:
-        """Cargo links and runs what it has compiled without reading the crates again."""
-        forgotten = self._forgotten
-        for command in (it for it in self._commands_above(pid) if it.crates_judged != forgotten):
-            if stops := self._stopped_crates(command):
+    def _may_build_on(self, builds: list[Build], pid: int) -> bool:
+        for build in builds:
+            if stops := self._stops_of(build, self._round):
                 return not all(self._deny(it, pid) for it in stops)
-            command.crates_judged = forgotten
         return True
 
-    def _stopped_crates(self, command: Command) -> list[Stop]:
-        names = [*command.crates]
-        return [*map(Stop, self._ask({"used crates": names}, command)["stops"] if names else ())]
+    def _stops_of(self, build: Build, round_: int, command: Command | None = None) -> list[Stop]:
+        def ask(read: list[bytes]) -> list[Stop]:
+            told = self._ask({"read": read}, command or self._command(build.pid))
+            return [*map(Stop, told["stops"])]
+
+        return build.judge(round_, ask)
+
+    def _judge_running_builds(self) -> None:
+        """One in its last step may succeed without asking anything. Its command is then refused."""
+        for build in (it for it in self._builds.running() if not it.is_daemon):
+            if self._stops_of(build, self._round) and build.is_running():
+                for command in self._commands_above(build.pid):
+                    command.stopped_builds.add(build)
 
     def _seal_before(self, pid: int, command: Command) -> None:
         """Through Bun's links, a script could change what has yet to be sealed."""
@@ -303,9 +330,10 @@ class GateJudge:
         sources = bytecode.sources(path) if path.endswith(bytecode.SUFFIX) else []
         folders = {folder, *(it.rpartition("/")[0] for it in sources)}
         holders = {key: None for it in folders for key in self._folders.holders(it)}
-        crates = [name for kind, at in holders if kind == "cargo" and (name := cached_crate(at))]
+        round_, cleared = self._round, {}
         for key in [it for it in holders if not self._folders.known(it)]:
-            if key[0] == "cargo" and self._clears_crate(key, pid):
+            if key[0] == "cargo" and (answer := self._clears_crate(key, pid)):
+                cleared[key] = answer
                 del holders[key]
                 continue
             self._tell_of_own_copies(self._command(pid))
@@ -320,8 +348,10 @@ class GateJudge:
         stops = (stop for it in answers for stop in it.stops)
         stops = (it for it in stops if not (it.is_unsettled and self._install_of(pid)))
         found = next((it for it in stops if any(map(it.covers, (path, *sources)))), None)
-        if crates and not found and self._install_of(pid) and self._has_launcher(pid):
-            self._command(pid).crates.update(crates)
+        for key, answer in () if found else (*cleared.items(), *zip(holders, answers, strict=True)):
+            for package in answer.package_at(path):
+                for build in self._builds.above(pid, key[0]):
+                    build.read.setdefault(package, round_)
         return found
 
     def _tell_of_own_copies(self, command: Command) -> None:
@@ -341,11 +371,11 @@ class GateJudge:
         if not (command := self._command(pid)).has_own_store:
             self._folders.clear_around(package, lambda it: self._ask(it, command))
 
-    def _clears_crate(self, key: Key, pid: int) -> bool:
+    def _clears_crate(self, key: Key, pid: int) -> Answer | None:
+        if not self._install_of(pid):
+            return None
         command = self._command(pid)
-        return bool(self._install_of(pid)) and self._folders.clears_crate(
-            key, lambda it: self._ask(it, command)
-        )
+        return self._folders.clears_crate(key, lambda it: self._ask(it, command))
 
     def _vet(self, key: Key, answer: Answer, pid: int) -> None:
         told = self._ask({"using": key, "by": next(iter(_lineage(pid)), pid)}, self._command(pid))
@@ -355,6 +385,20 @@ class GateJudge:
             answer.bystanders.add(pid)
 
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
+        """A daemon opens some between two builds, so it is denied only before a task."""
+        round_, builds = self._round, self._builds.above(pid, JVM)
+        in_daemon = any(it.is_daemon for it in builds)
+        is_before_task = in_daemon and path.endswith(BEFORE_TASK)
+        if (is_before_task or not in_daemon) and not self._may_build_on(builds, pid):
+            return False
+        if not (is_before_task or self._is_allowed_archive(path, fd, pid)):
+            return False
+        if package := builds and self._packed.get(path):
+            for build in builds:
+                build.read.setdefault(package, round_)
+        return True
+
+    def _is_allowed_archive(self, path: str, fd: int, pid: int) -> bool:
         self._outputs.settle(pid, with_running_builds=path.endswith(outputs.PACKAGES))
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
         if is_plain_script(fd):
@@ -382,6 +426,8 @@ class GateJudge:
             if answer.get("ends"):
                 os.kill(reader, -_KILLED)
             return False
+        if package := answer.get("package"):
+            self._packed[path] = package
         # A daemon may get its next job before word of a stop has reached its gate.
         if self._commands and not answer.get("unchecked"):
             if answer.get("only for") == _BYSTANDERS:
@@ -442,7 +488,8 @@ class GateJudge:
         laid, met, began = _laid_by(command), self._met_by(command), time.time_ns()
         clear = self._clear_trees(command, laid, met)
         stops = [*self._left_by(command, others := laid - clear, met - clear), *command.downloaded]
-        stops += self._stopped_crates(command)
+        for build in command.own_builds | command.stopped_builds:
+            stops += self._stops_of(build, -1, command)
         for each in self._commands if laid and not stops else ():
             each.judged |= dict.fromkeys((*others, *clear), began)
         denied = [*command.denied.values()]
@@ -561,11 +608,18 @@ class GateJudge:
             time.sleep(0.1)
         self._watched.discard(record)
         self.forget_verdicts()
+        try:
+            self._judge_running_builds()
+        except OSError:  # each is judged again at its next step
+            return
 
     def forget_verdicts(self) -> None:
+        self._round += 1  # twice, so that no answer from before counts for the new round
         self._folders.forget_answers()
-        self._forgotten += 1
         self._archives, self._bystanders, self._zips = set(), set(), {}
+        if len(self._packed) > _MOST_PROGRAMS:
+            self._packed = {}
+        self._round += 1
         self._forget()
 
     def _deny(self, stop: Stop, pid: int) -> bool:

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 MODULES = "node_modules"
 LOST = "lost+found"  # which only root can enter, where a volume is mounted as node_modules
 INSTALLED = ("npm", "pypi")  # the others are built from caches, whose unused packages do no harm
+BUILT = ("cargo", "golang", "maven")  # whose installers go on using what they have read
 NO_SCRIPTS = ".no-scripts"  # in the cache from which Bun links, until it starts another program
 OTHER_MODULES = "modules"  # the kind of a folder of modules whose real name is not node_modules
 _NOTES = ".modules.yaml", ".package-lock.json", ".yarn-integrity", ".yarn-state.yml"

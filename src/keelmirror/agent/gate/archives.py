@@ -12,6 +12,7 @@ from pathlib import Path
 from keelmirror.agent.base.callers import Process
 from keelmirror.agent.gate import local_wheels, outages, unknown_archives
 from keelmirror.agent.gate.answers import Asker, Message, first_stop, sparing_installed, told_stop
+from keelmirror.agent.gate.builds import for_gate
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.project_caches import may_be_yarns, unlisted, would_be_deleted
@@ -24,6 +25,7 @@ from keelmirror.toolchains.opened import stated_by, way_out_of
 from keelmirror.toolchains.pypi.scan import wheel_digests
 
 _BESIDE_FILES, _BESIDE_BYTES = 250, 16 << 20  # of the archives that are judged along with one
+_ANOTHER = "use another version of {name}"
 _RUN_IN_PLACE = (".jar", ".zip", ".egg")
 
 
@@ -44,10 +46,12 @@ class ArchiveJudge:
         if lacking := without_its_pom(named, lambda: time.time() - Process(question["by"]).age):
             return {"stops": [told_stop(lacking, Holding(named, ()))], "unchecked": False}
         is_new = question["new"]
-        if await self._verdicts.is_served(digest := await asyncio.to_thread(digest_of, path)):
-            return {"unchecked": False}
-
         service, reader = self._verdicts.service, question["by"]
+        digest = await asyncio.to_thread(digest_of, path)
+        served = service.caches and service.caches.served_as(digest)
+        if served and await self._verdicts.is_served(digest):
+            package = for_gate([Pin(served.release, (digest,), local=True)], _ANOTHER)
+            return {"unchecked": False, "package": package}
 
         def read() -> tuple[Pin, ...]:
             is_known = unknown_archives.note_origin(service, named, digest, reader, is_new)
@@ -101,6 +105,7 @@ class ArchiveJudge:
                 refusal = refusal._replace(reason=f"{refusal.reason}; it calls itself {release}")
         stops = [told_stop(refusal, self._asker.advised(holding, question))] if refusal else []
         answer = {"stops": stops, "unchecked": bool(failure), "record": self._verdicts.record}
+        answer["package"] = for_gate(pins, holding.way_out)
         if bool(stops) and await asyncio.to_thread(would_be_deleted, named, pins, question["by"]):
             return answer | {"ends": True}
         if is_local or may_be_yarns(named) or self._vetting.may_vet(named):

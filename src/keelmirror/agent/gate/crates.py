@@ -1,18 +1,17 @@
 """Judging the crates in Cargo's cache in batches."""
 
 import asyncio
-import time
 from contextlib import suppress
-from pathlib import Path
 
-from keelmirror.agent.gate.answers import Asker, Message, told_stop
+from keelmirror.agent.gate.answers import Asker, Message
+from keelmirror.agent.gate.builds import for_gate
 from keelmirror.agent.gate.verdicts import Verdicts
-from keelmirror.ecosystems.cargo.names import release_named
-from keelmirror.ecosystems.pins import Holding, Pin
+from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError, Refused
+from keelmirror.errors import KeelError
 
 _MOST_AT_ONCE = 5000
+_WAY_OUT = "run `cargo update -p {name}`"
 _SECONDS = 1.0  # for entries that have just been proved
 
 
@@ -31,19 +30,12 @@ async def allowed_crates(verdicts: Verdicts, asker: Asker, question: Message) ->
             entries = [it for each in await client.allowed(files) for it in each] if files else []
         pins = {Pin(Target.of(it).release, (it.digest,), installed=True): it for it in entries}
         stopped = await verdicts.on([*pins], None, question["since"])
-        clear = (it for pin, it in pins.items() if pin not in stopped)
-        crates = {f"{it.project}-{it.version}".lower(): it.digest for it in clear}
-        return {"crates": crates, "unchecked": False, "record": pins and verdicts.record}
+        named = {f"{it.project}-{it.version}".lower(): pin for pin, it in pins.items()}
+        named = {name: pin for name, pin in named.items() if pin not in stopped}
+        return {
+            "crates": {name: pin.digests[0] for name, pin in named.items()},
+            "packages": {name: for_gate([pin], _WAY_OUT) for name, pin in named.items()},
+            "unchecked": False,
+            "record": pins and verdicts.record,
+        }
     return {"crates": {}, "unchecked": False}
-
-
-async def judge_used_crates(verdicts: Verdicts, question: Message) -> Message:
-    """By their names, since a stop takes a crate out of keel's cache."""
-    pins = [Pin(it) for it in map(release_named, question["used crates"]) if it]
-    try:
-        stopped, is_unchecked = await verdicts.on(pins, None, time.time_ns()), False
-    except Refused:
-        stopped, is_unchecked = verdicts.known_among(pins), True
-    step = "run `cargo update -p {name}`, and build again"
-    stops = [told_stop(no, Holding(Path("this build"), (it,), step)) for it, no in stopped.items()]
-    return {"stops": stops, "unchecked": is_unchecked}

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from keelmirror.agent.gate import local_wheels, outages
 from keelmirror.agent.gate.answers import Asker, Message, first_stop, sparing_installed, told_stop
+from keelmirror.agent.gate.builds import for_gate
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.downloads import taker_of
@@ -16,6 +17,7 @@ from keelmirror.agent.gate.noting import note_met
 from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.errors import Refusal, Refused, error_lines
+from keelmirror.gate.marks import BUILT
 from keelmirror.install.origins import Origins, packages_in, refusal_of
 from keelmirror.toolchains.installers.installer import unsafe
 from keelmirror.toolchains.scan.unpacked import (
@@ -97,7 +99,7 @@ class FolderJudge:
                 fresh = [it.holding for it in new if not first_stop(stopped, it.holding)]
                 unjudged = await self._of_unknown_origin(fresh) | unjudged
 
-        def told(found: list[Content]) -> Message:
+        def told(kind: str, found: list[Content]) -> Message:
             refused = [
                 (it, refusal)
                 for it in (*found, *_by_name(found))
@@ -124,10 +126,12 @@ class FolderJudge:
                 "unsettled": unsettled,
                 "unchecked": bool(failure),
                 "unvetted": is_due,
+                "packages": dict(_by_place(found)) if kind in BUILT else {},
             }
 
         record = self._verdicts.record if pins else None
-        return {"folders": list(map(told, folders)), "unchecked": bool(failure), "record": record}
+        answers = [*map(told, (kind for kind, _ in question["folders"]), folders)]
+        return {"folders": answers, "unchecked": bool(failure), "record": record}
 
     async def _of_unknown_origin(self, laid: list[Holding]) -> dict[Path, Refusal]:
         """An installer may take a local archive from its cache unopened, or be unknown to keel."""
@@ -197,6 +201,12 @@ def _read(kind: str, folder: str, since: int, wanted: Collection[str] | None) ->
         path = str(it.holding.path) if isinstance(it, Unpacked) else it.path
         if wanted is None or (path in wanted and (not isinstance(it, Unsettled) or it.by_name)):
             yield it
+
+
+def _by_place(found: list[Content]) -> Iterator[tuple[str, bytes]]:
+    for it in (it for it in found if isinstance(it, Unpacked) and it.holding.pins):
+        package = for_gate(it.holding.pins, it.holding.way_out)
+        yield from ((place, package) for place in it.folders or [str(it.holding.path)])
 
 
 def _by_name(found: list[Content]) -> list[Unpacked]:

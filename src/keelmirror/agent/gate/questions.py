@@ -17,8 +17,9 @@ from keelmirror.agent.base.callers import Process
 from keelmirror.agent.base.control import Folder
 from keelmirror.agent.gate.answers import Asker, Message, told_stop
 from keelmirror.agent.gate.archives import ArchiveJudge
+from keelmirror.agent.gate.builds import judge_read
 from keelmirror.agent.gate.cached_packages import CacheJudge
-from keelmirror.agent.gate.crates import allowed_crates, judge_used_crates
+from keelmirror.agent.gate.crates import allowed_crates
 from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.ends import EndJudge
 from keelmirror.agent.gate.folders import FolderJudge
@@ -146,7 +147,7 @@ class GateServer:
                 "unpacked": partial(note_unpacked, verdicts),
                 "zips": partial(judge_zips, verdicts, self._asker),
                 "crates": partial(allowed_crates, verdicts, self._asker),
-                "used crates": partial(judge_used_crates, verdicts),
+                "read": partial(judge_read, verdicts),
                 "before scripts": self._asker.before_scripts,
                 "tree": trees.judge_in_use,
                 "trees": trees.judge_left,
@@ -234,6 +235,7 @@ class GateServer:
             "caught up": catches_up,
             "needs launcher": await start.needs_launcher(found and found[0], has_launcher),
             "installs": start.installs,
+            "builds": start.installer.ecosystem if start.installer and start.builds else "",
             "install": described,
         }
 

@@ -25,6 +25,7 @@ class Unpacked(NamedTuple):
     # Its other files, given all that is stopped beside it. Asked only if it is stopped.
     files: Callable[[Collection[Path]], Iterable[str]] = lambda _: ()
     installed: bool = False  # into a project or an environment, and not into a cache
+    folders: tuple[str, ...] = ()  # in which those other files lie, for a build's package
 
 
 class Unsettled(NamedTuple):

@@ -23,7 +23,9 @@ def unpacked_in(folder: Path, since: int) -> Iterator[Unpacked]:
             if release := release_of(path, version):
                 place, way_out = folder / f"{path}@{version}", f"{UPGRADE} and `go mod vendor`"
                 holding = Holding(place, (pin_of(release, [".zip"]),), way_out)
-                yield Unpacked(holding, partial(_files_of, folder, lines.splitlines()))
+                names = (it for it in lines.splitlines() if it and not it.startswith("#"))
+                packages = tuple(str(folder / it) for it in names)
+                yield Unpacked(holding, partial(_files_in, packages), folders=packages)
     elif folder.name == "@v":  # of an unpacked module, `go mod download` reads only the hash
         top = Path(str(folder).rpartition(f"/{DOWNLOADS}/")[0], DOWNLOADS)
         for at, file in cached_files(folder, top):
@@ -37,8 +39,7 @@ def unpacked_in(folder: Path, since: int) -> Iterator[Unpacked]:
             yield Unpacked(Holding(folder, pins, UPGRADE))
 
 
-def _files_of(vendor: Path, lines: list[str], _stopped: object) -> Iterator[str]:
+def _files_in(packages: tuple[str, ...], _stopped: object) -> Iterator[str]:
     """Not whole folders, since another module may lie below one of this module's packages."""
-    for package in (vendor / it for it in lines if it and not it.startswith("#")):
-        if package.is_dir():
-            yield from (it.path for it in os.scandir(package) if it.is_file())
+    for package in filter(os.path.isdir, packages):
+        yield from (it.path for it in os.scandir(package) if it.is_file())
