@@ -4,5 +4,5 @@ An independent tester revoked a crate after it was compiled, while the same Carg
 
 The gate judges a crate when it is read, and nothing reads a compiled one again. The stop had also taken it out of keel's cache, so no later look at its folder could find it.
 
-The gate now notes the names of the crates that a command's own Cargo reads in a registry's cache. It has them judged again before the next program starts after word of a stop, and at the command's end.
-A script may repair its lockfile between two builds, so this is only for one Cargo with its own launcher. `tests/cargo/test_cleared_crates.py` has both checks.
+The first fix left out vendored crates and a Cargo that a script starts by its path (`cargo-some-builds-miss-a-late-stop`), and Go, Maven and Gradle had the same fault.
+[The gate now notes what each build reads](../stops-during-a-build.md). The tests are in `tests/installers/test_late_stops.py`.

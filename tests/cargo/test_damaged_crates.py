@@ -5,29 +5,31 @@ import shutil
 import pytest
 
 from tests.support import cargo
+from tests.support.cluster import eventually
 from tests.support.tools import CARGO
 
 pytestmark = pytest.mark.xdist_group("cargo-damage")
 
 WAYS = {
-    "by its name": (["cargo", "run"], {}),
-    "by its path": (["sh", "-c", f"{CARGO} run; exit $?"], {}),
-    "without the gate": (["cargo", "run"], {"KEEL_NO_GATE": "1"}),
+    "by its name": (["cargo", "check"], {}),
+    "by its path": (["sh", "-c", f"{CARGO} check; exit $?"], {}),
+    "without the gate": (["cargo", "check"], {"KEEL_NO_GATE": "1"}),
 }
 
 
 @pytest.mark.parametrize("way", WAYS)
-@pytest.mark.parametrize("is_unpacked", [True, False])
-def test_a_damaged_archive_is_fetched_again(site, trial, name, way, is_unpacked):
+def test_a_damaged_archive_is_fetched_again(site, trial, name, way):
     site.index.add(name)
     cargo.project(trial.project, {name: "1"}, [name])
     command, env = WAYS[way]
     trial.run("cargo", "fetch", env=env)
-    archive = next(trial.home.glob(f"run/caches/vetted/cargo/cache/*/{name}-*"))
+    archive = next(trial.home.glob(f"run/caches/*/cargo/cache/*/{name}-*"))
     whole = archive.read_bytes()
-    archive.write_bytes(whole[: len(whole) // 2])
-    if not is_unpacked:
-        shutil.rmtree(archive.parents[2] / "src")
-    print(trial.run(*command, env=env, code=None).output)
-    trial.run(*command, env=env)
-    assert archive.read_bytes() == whole
+    for is_unpacked in (True, False):
+        mark = next(archive.parents[2].glob("src/*/*/.cargo-ok")).stat().st_mtime_ns
+        eventually(lambda mark=mark: archive.touch() or archive.stat().st_ctime_ns > mark)
+        archive.write_bytes(whole[: len(whole) // 2])
+        if not is_unpacked:
+            shutil.rmtree(archive.parents[2] / "src")
+        trial.run(*command, env=env)
+        assert archive.read_bytes() == whole

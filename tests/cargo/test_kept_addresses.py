@@ -25,3 +25,13 @@ def test_cargo_without_keel_downloads_from_an_index_with_unusual_addresses(site,
         trial.plain("cargo", "fetch", "--locked")
         next(trial.user.glob(f".cargo/registry/cache/*/{name}-*")).unlink()
         trial.run("cargo", "fetch", "--locked")
+
+
+def test_an_index_that_is_down_keeps_the_addresses_that_cargo_had(site, trial, name):
+    with with_own_index(site, trial, name) as index:
+        trial.plain("cargo", "fetch")
+        away = (config := index.folder / "index/config.json").rename(trial.folder / "away")
+        trial.run("cargo", "update")
+        away.rename(config)
+        next(trial.user.glob(f".cargo/registry/cache/*/{name}-*")).unlink()
+        trial.plain("cargo", "fetch", "--locked")

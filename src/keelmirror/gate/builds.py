@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     Package = bytes  # which only the agent reads
 
 JVM = "maven"
+SPAWNER = "/jspawnhelper"  # which becomes the program that a JVM starts, and is judged then
 # keel.init.gradle touches the first file as a build begins, and opens the second before each task.
 _BEGUN, BEFORE_TASK = "/keel-repositories", "/installers/extension/keel-maven.jar"
 

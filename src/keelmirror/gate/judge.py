@@ -16,7 +16,7 @@ import time
 
 from keelmirror.gate import bytecode, marks, outputs
 from keelmirror.gate.bare_installs import BareInstalls
-from keelmirror.gate.builds import BEFORE_TASK, JVM, Build, Builds
+from keelmirror.gate.builds import BEFORE_TASK, JVM, SPAWNER, Build, Builds
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
 from keelmirror.gate.magics import ARCHIVES, is_plain_script
@@ -179,7 +179,7 @@ class GateJudge:
         self._builds.renew(words, pid)
         if not self._may_run_written(program, words, pid):
             return False
-        if not self._may_build_on(self._builds.above(pid), pid):
+        if not (program.endswith(SPAWNER) or self._may_build_on(self._builds.above(pid), pid)):
             return False
         self._builds.end(pid)
         self._outputs.settle(pid)

@@ -26,7 +26,8 @@ _YARNS = re.compile(r"(yarn-cache/[^/]+/npm-[^/]+/node_modules/(?:@[^/]+/)?[^/]+
 _GO = re.compile(r"mod/(?!cache/)([^@]+)@([^/]+)/.+")
 _BUNS_MANIFEST = re.compile(r"bun/(@[^/]+/)?[^/]+/package\.json")
 _YARNS_ZIP = re.compile(r"yarn/(projects/[^/]+/)?cache/[^/]+\.zip")
-_JVM = re.compile(r"downloads/.+|[^/]+/caches/modules-[^/]+/files-.+")
+# The downloads of Maven, of Gradle and of Cargo.
+_AS_SERVED = re.compile(r"downloads/.+|[^/]+/caches/modules-[^/]+/files-.+|cache/[^/]+/.+\.crate")
 
 
 def damaged_in(folder: Path, may_be: Callable[[str, bytes], bool]) -> str | None:
@@ -47,7 +48,7 @@ def damaged_in(folder: Path, may_be: Callable[[str, bytes], bool]) -> str | None
             checks[name] = partial(_has_content, path)
         elif _YARNS_ZIP.fullmatch(name):
             checks[name] = partial(_is_whole_zip, path)
-        elif _JVM.fullmatch(name):
+        elif _AS_SERVED.fullmatch(name):
             checks[name] = partial(_is_as_served, path, may_be)
     if suspects := [name for name, check in checks.items() if not _passes(check)]:
         time.sleep(1)  # an installer that has outlived the last agent may be writing them

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from keelmirror.toolchains.cargo.installers.home import home_for, link_new_settings
-from keelmirror.toolchains.cargo.installers.kept_addresses import put_back
+from keelmirror.toolchains.cargo.installers.kept_addresses import note_own, put_back
 from keelmirror.toolchains.installers.eviction import Eviction
 from keelmirror.toolchains.installers.installer import (
     LAUNCHER,
@@ -43,6 +43,11 @@ class CargoCli(Installer):
             if stopped.may_be_in([release_named(path.name.removesuffix(".crate"))]):
                 yield path
 
+    def furnish(self, cache: Path) -> None:
+        from keelmirror.toolchains.cargo.installers.damage import remove_damaged
+
+        remove_damaged(cache)
+
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
         """These variables come before the settings of Cargo and of git."""
         network = {"CARGO_HTTP_PROXY": access.url, "CARGO_HTTP_CAINFO": env["SSL_CERT_FILE"]}
@@ -74,6 +79,7 @@ class CargoCli(Installer):
 
     def check_start(self, call: Invocation) -> None:
         link_new_settings(call.env, call.cwd)
+        note_own(call.env)
 
     def needs_launcher(self, call: Invocation) -> bool:
         from keelmirror.toolchains.cargo.installers.plan import misses_users_cache
@@ -85,6 +91,7 @@ class CargoCli(Installer):
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         from keelmirror.toolchains.cargo.installers.plan import plan
 
+        note_own(call.env)
         if self._uploads(call) and {"--no-verify", "--help", "-h"}.isdisjoint(call.arguments):
             return _verified_first(call)
         return Plan() if self.manages(call) else plan(call, self.verb(call), access, cache)

@@ -46,6 +46,10 @@ def users_home(env: Mapping[str, str]) -> Changes:
     return {HOME: own_value(env, HOME)} if is_linked(env) else {}
 
 
+def download_lock(cache: Path) -> Path:
+    return cache.parents[1] / _HOMES / _LOCKS[0]
+
+
 def link_new_settings(env: Mapping[str, str], start: Path) -> None:
     """A script may have written the user's first settings since it was given this home."""
     own, home = own_home(env), Path(env.get(HOME, ""))

@@ -13,6 +13,7 @@ from keelmirror.ecosystems.cargo.manifests import Requirement, allows
 from keelmirror.ecosystems.cargo.names import release_named
 from keelmirror.ecosystems.pins import READ_ERRORS
 from keelmirror.ecosystems.targets import Target
+from keelmirror.toolchains.cargo.installers.damage import remove_damaged
 from keelmirror.toolchains.cargo.installers.home import (
     HOME,
     home_for,
@@ -57,8 +58,13 @@ def plan(call: Invocation, verb: str, access: AgentAccess, cache: Path) -> Cargo
             env |= {HOME: call.env.get(HOME)} | users_home(call.env)
     result.env = env
     if GATED not in call.env:
-        result.prepare = lambda _: undo_all_edits(cache)
+        result.prepare = lambda _: _repair(cache)
     return result
+
+
+def _repair(cache: Path) -> None:
+    remove_damaged(cache)
+    undo_all_edits(cache)
 
 
 def misses_users_cache(call: Invocation, verb: str, cache: Path) -> bool:

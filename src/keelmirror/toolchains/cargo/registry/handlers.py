@@ -51,7 +51,7 @@ async def config(exchange: Exchange) -> web.StreamResponse:
     await exchange.require_login()
     base = exchange.base
     settings: Table = {
-        "dl": base + "crates/{sha256-checksum}/{crate}-{version}.crate",
+        "dl": base + kept_addresses.DOWNLOADS,
         "api": base.rstrip("/"),
     }
     settings |= {} if exchange.sure else await _own_addresses(exchange, settings["dl"])
