@@ -4,7 +4,6 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 
 ## Stops
 
-- A stop that comes in the middle of a build was tested for Cargo, which [missed it](bugs/cargo-links-crate-stopped-mid-build.md). Go, Maven and Gradle are untested.
 - The five serious issues about images, copies and streamed downloads each have a part that is only not built. Their files in [open](open/) say which.
 
 ## Speed that was lost, or is not shown
@@ -16,7 +15,6 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 
 ## Smaller faults
 
-- A damaged `.crate` in the cache is never replaced.
 - The bytes that `keel backup` reports include the holes that freed files have left in its packs.
 - `keel login` cannot give the scope `delete`.
 - An upstream's image that upstream removes during the week after a prune is not brought back.

@@ -108,3 +108,9 @@ Another engineer has checked them. The deep folder's ordinary work is asserted i
 | Test | What has changed |
 |---|---|
 | `test_a_python_package_runs_and_passes_the_check_until_it_is_stopped` in tests/deleting/test_installed_copies.py | It asserted [the bug](bugs/check-passes-other-code-of-deleted-version.md). As `test_a_python_package_runs_until_it_is_stopped` it expects exit 1, and 0 with the option. The rest is unchanged |
+
+## A stop during a build
+
+| Test | What has changed |
+|---|---|
+| `test_a_stop_of_a_crate_that_is_already_compiled_ends_the_build` and `test_no_program_starts_below_a_cargo_once_the_gate_hears_of_such_a_stop` in tests/cargo/test_cleared_crates.py, and the known bug's test | The second set a field of the gate's that has gone. tests/installers/test_late_stops.py has `cargo build`, `cargo run` from vendored sources and a Cargo started by its path. Each also asserts that no program was linked |
