@@ -186,7 +186,7 @@ def test_a_late_stop_ends_a_later_build_that_a_script_starts_by_its_path(build):
 
 @each(Cargo, Go, Maven, Gradle)
 def test_a_script_may_repair_the_stopped_build_and_build_again(build):
-    sources = "Cargo.toml go.mod main.go pom.xml build.gradle src".split()
+    sources = ["Cargo.toml", "go.mod", "main.go", "pom.xml", "build.gradle", "src"]
     build.use(build.other)
     kept = [it for it in sources if (build.project / it).exists()]
     build.trial.plain("cp", "-r", *kept, build.trial.dist)
