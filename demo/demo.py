@@ -6,28 +6,14 @@ import signal
 import subprocess
 import sys
 import tempfile
-import zipfile
 from pathlib import Path
 
 from keelmirror.cluster.ports import free_ports
 
 KEEL = [sys.executable, "-m", "keelmirror"]
 PROGRAMS = {"keel": KEEL, "pip": [sys.executable, "-m", "pip"], "python": [sys.executable]}
+WHEELS = Path(__file__).resolve().with_name("wheels.py")
 REASON = "steals credentials"
-
-
-def write_wheel(version: str) -> None:
-    info = f"tinypad-{version}.dist-info"
-    files = {
-        "tinypad.py": f"print('tinypad {version} runs')\n",
-        f"{info}/METADATA": f"Metadata-Version: 2.1\nName: tinypad\nVersion: {version}\n",
-        f"{info}/WHEEL": "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n",
-        f"{info}/RECORD": "",
-    }
-    Path("dist").mkdir(exist_ok=True)
-    with zipfile.ZipFile(f"dist/tinypad-{version}-py3-none-any.whl", "w") as wheel:
-        for name, text in files.items():
-            wheel.writestr(name, text)
 
 
 def explain(text: str) -> None:
@@ -49,8 +35,7 @@ def story() -> None:
     explain("Start an authority and two mirrors, each a process on this machine.")
     run("keel up")
     explain("Publish two releases of a small package.")
-    write_wheel("1.0")
-    write_wheel("1.1")
+    subprocess.run([sys.executable, WHEELS], check=True)
     run("keel publish dist")
     explain("Pin one and install it. Each byte is checked against the authority's signed catalog.")
     Path("requirements.txt").write_text("tinypad==1.1\n")
