@@ -243,6 +243,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [deleting-the-forecasts](deleting-the-forecasts.md): The gate replaces hooks, leases and predictions of what an installer takes. **Partly replaced** by [three-defences](three-defences.md) and [private-caches-for-builds](private-caches-for-builds.md).
 - [javascript-below-the-gate](javascript-below-the-gate.md): npm, pnpm, Yarn and Bun without hooks.
 - [builds-below-the-gate](builds-below-the-gate.md): Cargo, Go, Maven and Gradle without hooks. **Partly replaced** by [private-caches-for-builds](private-caches-for-builds.md).
+- [stops-during-a-build](stops-during-a-build.md): A build that has read a package fails when that is stopped.
 - [three-defences](three-defences.md): Clean caches, a check at the end, and the gate.
 - [restarting-paused-calls](restarting-paused-calls.md): A library restarts the calls that a signal interrupts.
 - [verdicts-in-shared-memory](verdicts-in-shared-memory.md): Programs read the gate's verdicts from shared memory.
