@@ -366,10 +366,14 @@ class Client:
         return FinalCheck(self._link, lookup.evidence, release, bundles, self._decide)
 
     async def allowed(
-        self, targets: Sequence[Target], *, installed: bool = False
+        self, targets: Sequence[Target], *, installed: bool = False, since: int | None = None
     ) -> list[list[Entry]]:
-        """As `fetch`, without the bytes. Deleted files pass if they are `installed` already."""
-        (lookup := self._lookup(targets)).installed = installed
+        """As `fetch`, without the bytes. Deleted files pass if they are `installed` already.
+
+        `since` is when the install began that this is a part of.
+        """
+        lookup = Lookup(self._link, self._fetcher, targets, since=since)
+        lookup.installed = installed
         return (await self._release(lookup, from_upstream=True)).files
 
     async def verdicts(

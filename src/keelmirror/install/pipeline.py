@@ -232,7 +232,7 @@ async def _attempt(
 
             async def judge_others() -> None:
                 if used:
-                    await client.allowed([*used])
+                    await client.allowed([*used], since=begun.moment)
                 if local:
                     await _require_clear_archives(client, request.home, local, require_clear)
                 if staying:

@@ -23,7 +23,7 @@ async def last_verdict(
     Then it is enough that it began at a fresh beat, after all other work.
     """
     for tries in count():
-        await client.refresh()
+        await client.renew_beat()
         await archives.confirm()
         head = client.head
         if head and judged_at and head.record == judged_at.record:
