@@ -13,8 +13,10 @@ from keelmirror.errors import Refused
 from keelmirror.install.pipeline import Installed
 from keelmirror.install.trees.layout import InstallRequest
 from keelmirror.wire.installs import Package, Report
+from keelmirror.wire.pool import IDLE_SECONDS
 
 WAIT_SHARE, LEAST_WAIT = 0.015, 0.004  # of the install's time, and in seconds
+WRITING_SECONDS = 0.001  # for a request to leave on an open connection
 
 
 def packages_of(installed: Installed) -> list[Package]:
@@ -72,7 +74,10 @@ async def _report_alone(
     if not isinstance(outcome, Refused):  # or that request would find the connection taken
         await client.learn_mirrors_if_due()
     seconds = max(WAIT_SHARE * (time.time() - _began(options)), LEAST_WAIT)
-    is_told = await Outbox(client.link).send(reports, min(seconds, 1))
+    usual = max((link := client.link).mirrors, key=lambda it: it.delivered)
+    if link.width(usual) > 1 and time.monotonic() - usual.heard < IDLE_SECONDS:
+        seconds = WRITING_SECONDS  # it is too far for the confirmation to be worth a wait
+    is_told = await Outbox(link).send(reports, min(seconds, 1))
     if not is_told and (options.get("no_agent") or isinstance(outcome, Refused)):
         _start_sender()
 
