@@ -4,6 +4,7 @@ The readers load every kind of lockfile, so they are imported only once there is
 """
 
 import os
+import stat
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -72,24 +73,26 @@ def _path(request: InstallRequest, base: Path) -> Path:
 def in_workspace(request: InstallRequest) -> list[Holding]:
     """All that an installer has left, also in a virtual store where nothing links to it.
 
-    A package that this install has laid, and that no script has touched, need not be read.
+    A package that this install has laid, and whose manifest no script has touched, need not be read.
     """
     from keelmirror.toolchains.npm.installers.trees import in_folders
 
     modules = (project := NpmProject(request.folder)).root / _MODULES
     slots = [slot for it in (".pnpm", ".bun", ".store") for slot in _paths_in(f"{modules}/{it}")]
     stored = [f"{slot}{end}" for slot in slots for end in (f"/{_MODULES}", "")]  # the last for Yarn
-    known, pins = set[str](), dict[Pin, None]()
+    known, pins, store = set[str](), dict[Pin, None](), f"{modules}/.pnpm"
     judged = load_record(_path(request, project.root), _Judged) or _Judged(0, 0, [])
     for inode, place, name, version in judged.places if judged.began == request.began else ():
         package = f"{project.root}/{place}"
         around = package.rpartition(f"/{_MODULES}/")[0]
-        own = {f"{package}/package.json"}
-        if around.rpartition("/")[0] == f"{modules}/.pnpm":  # a slot, which has no other package
-            own |= {around, f"{around}/{_MODULES}", package.rpartition("/")[0]}
-        if _is_older(package, judged.at, inode) and all(_is_older(it, judged.at) for it in own):
-            known |= {package, *own}
+        own = set[str]()
+        if around.rpartition("/")[0] == store:  # a slot, which has no other package
+            own = {around, f"{around}/{_MODULES}", package.rpartition("/")[0]}
+        if is_same := _is_same(package, inode, judged.at):
+            known.add(package)
             pins[Pin(Target("npm", name, version))] = None
+        if is_same and all(_is_older(it, judged.at) for it in own):
+            known |= own
         else:
             stored.append(f"{around}/{_MODULES}")
         stored += [f"{package}/{_MODULES}"] * os.access(f"{package}/{_MODULES}", os.F_OK)
@@ -102,10 +105,18 @@ def _paths_in(folder: str) -> list[str]:
     return [f"{folder}/{it}" for it in os.listdir(folder)] if os.path.isdir(folder) else []
 
 
-def _is_older(path: str, time: int, inode: int = 0) -> bool:
-    """A folder that is moved keeps the times of those inside it, so the inode counts too."""
+def _is_same(package: str, inode: int, time: int) -> bool:
+    """A folder that is moved keeps the times of the files in it, so the inode counts too."""
     try:
-        found = os.lstat(path)
+        found = os.lstat(package)
     except OSError:
         return False
-    return found.st_ctime_ns < time and inode in (0, found.st_ino)
+    is_folder = stat.S_ISDIR(found.st_mode)
+    return is_folder and found.st_ino == inode and _is_older(f"{package}/package.json", time)
+
+
+def _is_older(path: str, time: int) -> bool:
+    try:
+        return os.lstat(path).st_ctime_ns < time
+    except OSError:
+        return False

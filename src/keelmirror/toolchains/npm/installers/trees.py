@@ -197,7 +197,7 @@ class _Walk:
 
     def __init__(self, seen: Iterable[str] = ()) -> None:
         self._seen = set(seen)
-        self._real: dict[str, str] = {}
+        self._real = {it: it for it in self._seen}
 
     def packages(self, modules: str) -> Iterator[str]:
         """As in Node, a linked package finds what it needs beside its real folder."""
