@@ -78,12 +78,10 @@ def _install(options: Options) -> int:
     began, env, held = time.monotonic(), dict(os.environ), list["TreeLocks"]()
     leaves_agent = not options.get("no_agent")
     env |= held_by_ancestors(env)
-    likely, reports = _likely_to_run_in(options, env), []
+    reports = []
     options = options | {"takes_leftovers": True, "runs_commands": True, "runs_builds": True}
     try:
-        if likely:
-            _Gated(options, env).expect(os.getcwd(), [f"{os.getcwd()}/{likely}"])
-        elif leaves_agent and _goes_to_installer(options, env):
+        if leaves_agent and _goes_to_installer(options, env):
             leave_agent()  # which that needs, and which starts meanwhile
         while True:
             options = options | {"began": time.time_ns()}
@@ -112,12 +110,13 @@ def _install(options: Options) -> int:
 
 
 def _likely_to_run_in(options: Options, env: dict[str, str]) -> str:
-    """A guess at a new tree with builds or scripts, since those wait longest for the gate.
+    """A guess at a tree with builds or scripts, since those wait longest for the gate.
 
     It is of the commonest cases alone.
     """
     is_usual = options.get("folder", ".") == "." and "UV_PROJECT_ENVIRONMENT" not in env
-    if not is_usual or any(map(options.get, ("requirements", "only", "ignore_scripts"))):
+    unusual = "requirements", "only", "ignore_scripts", "has_ended"
+    if not is_usual or any(map(options.get, unusual)):
         return ""
 
     def text(name: str) -> bytes:
@@ -129,10 +128,13 @@ def _likely_to_run_in(options: Options, env: dict[str, str]) -> str:
         if "uv.lock" in names and names.isdisjoint((".venv", "package.json")):
             is_package = b'\nsource = { editable = "." }' in text("uv.lock")
             return ".venv" if is_package and b'"uv_build"' not in text("pyproject.toml") else ""
-        if names.isdisjoint(_JS_LOCKS) or not names.isdisjoint(("node_modules", "uv.lock")):
+        if names.isdisjoint(_JS_LOCKS) or "uv.lock" in names:
             return ""
-        if os.path.exists(f"{launcher.home_of(env)}/agent"):  # then the gate is up in time
-            return ""
+        if "node_modules" in names:
+            if options.get("no_agent"):  # which a wrong guess would start
+                return ""
+        elif os.path.exists(f"{launcher.home_of(env)}/agent"):
+            return ""  # the gate is up before the tree is laid
         stated = b"".join(map(text, names & {"package.json", "pnpm-workspace.yaml"}))
     except OSError:
         return ""
@@ -276,7 +278,9 @@ def _in_agent(
     agent = launcher.Line()
     if options.get("no_agent") or not agent.connect(env, _SILENCE_SECONDS):
         return None
-    answer = agent.say(request)
+    agent.tell(request)
+    gated.guess()
+    answer = agent.hear()
     while "progress" in answer:
         if show and answer["progress"]:
             show(*answer["progress"])
@@ -304,6 +308,13 @@ class _Gated:
     def __init__(self, options: Options, env: dict[str, str]) -> None:
         self._options, self._env = options, env
         self._builds: Builds | None = None
+
+    def guess(self) -> None:
+        """Before there is a plan."""
+        if self._options.get("runs_commands") and (
+            tree := _likely_to_run_in(self._options, self._env)
+        ):
+            self.expect(os.getcwd(), [f"{os.getcwd()}/{tree}"])
 
     def expect(self, folder: str, roots: list[str]) -> None:
         self.close()  # of an earlier attempt
@@ -343,6 +354,7 @@ def _here(
 ) -> Report:
     import gc
 
+    gated.guess()
     gc.disable()  # an install makes little garbage, and many objects to search for it
     from keelmirror.install.planning_ahead import PlanningAhead
 
