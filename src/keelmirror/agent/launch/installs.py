@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -24,6 +25,7 @@ from keelmirror.install.trees.layout import InstallRequest
 
 Message = dict[str, Any]
 _BEAT_SECONDS = 1
+_SCRIPT_SECONDS = 5  # for which spares wait, unless the command says that its scripts have ended
 
 
 async def serve_install(
@@ -59,6 +61,8 @@ async def serve_install(
         if not (report["commands"] or report["leftovers"]):
             locks.release()
         say(report | {"locks": locks.roots})
+        pause = _SCRIPT_SECONDS if report["commands"] else 0
+        spares_in(service.home).not_before = time.monotonic() + pause
         service.in_background(_report(service, wanted, options, installed))
         await heard  # by when the command has the locks too
         locks.release()

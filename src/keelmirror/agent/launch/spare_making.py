@@ -48,6 +48,8 @@ async def _keep_making(spares: Spares, home: Path, cache_bytes: Callable[[], int
     seen, gone = set[bytes](), set[bytes]()  # digests, and roots
     while True:
         await asyncio.sleep(LOOK_SECONDS)
+        if time.monotonic() < spares.not_before:
+            continue
         while spares.used:
             await in_thread(remove, spares.used.pop())
         for tree in take_uses(home):

@@ -180,6 +180,7 @@ class Spares:
     def __init__(self) -> None:
         self.ready: dict[bytes, SparePackage] = {}
         self.installs = 0  # under way. None is made meanwhile
+        self.not_before = 0.0  # monotonic. Nor is one while an install's scripts may be running
         self.making = Lock()
         self.used: list[str] = []  # folders with what installs have left of them, to be removed
 
