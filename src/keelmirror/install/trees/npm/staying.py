@@ -73,7 +73,7 @@ def _path(request: InstallRequest, base: Path) -> Path:
 def in_workspace(request: InstallRequest) -> list[Holding]:
     """All that an installer has left, also in a virtual store where nothing links to it.
 
-    A package that this install has laid, and whose manifest no script has touched, need not be read.
+    A package that this install has laid need not be read, unless a script has touched its manifest.
     """
     from keelmirror.toolchains.npm.installers.trees import in_folders
 
