@@ -20,7 +20,6 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 - An upstream's image that upstream removes during the week after a prune is not brought back.
 - `keel deploy --apply`, run again after it was killed, does not name the machines to set up.
 - The developers' page shows a deleted copy whose bytes upstream has changed as "not admitted yet".
-- Replicas that started with 2 million versions on a very busy machine lost their links and held elections for two minutes. The cause is not known.
 - One branch of `cli/targets.py`, for a leader that cannot name a snapshot's builds, lost its test with the mixed clusters of older releases.
 
 ## Checks that were not run

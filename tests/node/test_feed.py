@@ -6,11 +6,13 @@ from hashlib import sha256
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import pytest
 from aiohttp.test_utils import make_mocked_request
 
+from keelmirror.authority.main import Authority
 from keelmirror.catalog import store
 from keelmirror.config import NodeConfig
-from keelmirror.node import feed
+from keelmirror.node import feed, time_slices
 from keelmirror.node.feed import follow
 from keelmirror.node.pulling import read_small
 from keelmirror.node.signed_catalog import CatalogWriter, catalog_folder
@@ -80,3 +82,30 @@ async def test_a_node_that_is_busy_with_copies_turns_only_empty_mirrors_away(tmp
     ends = await asyncio.gather(*copies, return_exceptions=True)
     assert [it.status for it in ends] == [200, 200, 503, 503, 503, 200]
     assert (await copy(feed.UNLESS_BUSY)).status == 200
+
+
+@pytest.mark.parametrize(("wait", "rests"), [(0.001, []), (0.1, [0.3] * 2), (5, [2] * 2)])
+async def test_a_replica_that_waits_for_a_core_rests_between_the_parts_of_a_copy(
+    tmp_path, monkeypatch, wait, rests
+):
+    source, waited, slept = new_catalog(tmp_path / "source"), 100.0, []
+
+    def parts(view):
+        nonlocal waited
+        for _ in range(2):
+            waited += wait
+            yield []
+
+    async def sleep(seconds):
+        slept.append((seconds, catalog.busy_copies))
+
+    catalog = Mock(view=source.view, copied=[], busy_copies=0, briefly=AsyncMock())
+    catalog.beat_of.return_value = None
+    monkeypatch.setattr(feed.bulk, "parts", parts)
+    monkeypatch.setattr(feed, "BodyWriter", lambda *_: Mock(send=AsyncMock()))
+    monkeypatch.setattr(time_slices, "core_wait", lambda: waited)
+    monkeypatch.setattr(time_slices, "asyncio", Mock(sleep=sleep))
+    replica = Mock(catalog_writer=catalog, config=Mock(authorities=[]))
+    assert (await Authority._catalog(replica, make_mocked_request("POST", "/"))).status == 200
+    assert [seconds for seconds, _ in slept if seconds] == pytest.approx(rests)
+    assert {busy for _, busy in slept} == {1}, "a copy that rests lets no further mirror in"

@@ -69,6 +69,7 @@ from keelmirror.node.signed_catalog import (
     give_up_damaged,
     is_sound,
 )
+from keelmirror.node.time_slices import BackgroundPacer
 from keelmirror.signin.routes import SignInRoutes
 from keelmirror.trust import signing
 from keelmirror.trust.clock import SYSTEM
@@ -334,7 +335,7 @@ class Authority:
         replicas = {f"node:{peer.name}" for peer in self.config.authorities}
         if not self.member.serving() and request[GRANT].name not in replicas:
             raise web.HTTPServiceUnavailable(text="catching up")
-        return await serve_catalog(self.catalog_writer, request)
+        return await serve_catalog(self.catalog_writer, request, BackgroundPacer().rest)
 
     async def _stamp(self, request: web.Request) -> web.Response:
         ask = await read_message(request, TimeAsk)

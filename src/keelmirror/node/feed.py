@@ -4,7 +4,7 @@ import asyncio
 import math
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
 from functools import partial
 
@@ -162,8 +162,12 @@ async def _advance(
     on_beat(beat)
 
 
-async def serve_catalog(signed_catalog: SignedCatalog, request: web.Request) -> web.StreamResponse:
-    """Send every leaf of the newest version."""
+async def serve_catalog(
+    signed_catalog: SignedCatalog,
+    request: web.Request,
+    rest: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
+) -> web.StreamResponse:
+    """Send every leaf of the newest version, with a `rest` after each part."""
     view, copied = signed_catalog.view(), signed_catalog.copied
     is_busy = UNLESS_BUSY in request.query and signed_catalog.busy_copies >= MAX_BUSY_COPIES
     if is_busy or len({*copied, view.version}) > MAX_COPIED_VERSIONS:
@@ -180,7 +184,7 @@ async def serve_catalog(signed_catalog: SignedCatalog, request: web.Request) -> 
             await body_writer.send([frame(frames.DELTA, encode(part))])
             signed_catalog.busy_copies += 1
             try:
-                await asyncio.sleep(0)
+                await rest()
             finally:
                 signed_catalog.busy_copies -= 1
         body_writer.put([frame(frames.END)])

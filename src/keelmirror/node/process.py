@@ -8,6 +8,7 @@ import resource
 import signal
 import threading
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
 import uvloop
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 
 LOG_FORMAT = "%(asctime)s %(levelname)s %(message)s"
 COLLECT_SECONDS = 10
+BACKGROUND_NICE = 10  # nine such processes weigh as much as the node
 
 
 def run_until_signal(
@@ -37,6 +39,15 @@ def run_until_signal(
 
     gc.freeze()  # modules are never garbage, and searching them makes a full collection a pause
     uvloop.run(until_stopped(), loop_factory=loop)
+
+
+def run_in_background(pid: int) -> None:
+    """Call it as a child starts, since its imports take long on a busy machine.
+
+    The kernel shares cores out by sessions or control groups, so children use up a node's share.
+    """
+    with suppress(OSError):  # it has ended
+        os.setpriority(os.PRIO_PROCESS, pid, os.getpriority(os.PRIO_PROCESS, 0) + BACKGROUND_NICE)
 
 
 def process_pool(most: int) -> "ProcessPoolExecutor":

@@ -24,6 +24,7 @@ from keelmirror.errors import BadAnswer, Damaged, KeelError
 from keelmirror.node import data_folder
 from keelmirror.node.crashes import CRASHES
 from keelmirror.node.membership import Membership
+from keelmirror.node.process import run_in_background
 from keelmirror.node.watchdog import watch_audit
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify.beats import Beat, allowance_ms, decode_beat, lifetime_ms, signers
@@ -308,7 +309,7 @@ async def is_sound(folder: Path, *, whole: bool = True, copy_to: Path | None = N
         raise AuditIncomplete(f"the catalog in {folder} could not be audited: {error}") from None
     with suppress(OSError):
         if (folder / "current" / "data.mdb").stat().st_size > AUDIT_FIRST_BYTES:
-            os.setpriority(os.PRIO_PROCESS, process.pid, 10)  # it runs beside the serving
+            run_in_background(process.pid)
     watch = asyncio.create_task(watch_audit(process.pid))
     try:
         said, _ = await process.communicate()

@@ -19,6 +19,7 @@ from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, UsageError
+from keelmirror.node.process import run_in_background
 from keelmirror.verify.leaves import (
     Entry,
     FileRole,
@@ -130,6 +131,7 @@ async def in_processes(
             process = await asyncio.create_subprocess_exec(
                 sys.executable, "-Pm", __name__, folder, stdin=pipe, stdout=pipe, limit=1 << 20
             )
+            run_in_background(process.pid)
             assert process.stdin and process.stdout
             try:
                 for batch in batches:
@@ -149,7 +151,6 @@ def _sized(message: bytes) -> bytes:
 
 def _main(folder: Path) -> None:
     gc.disable()
-    os.nice(2)  # beats come first
     catalog, requests, answers = Catalog(folder), sys.stdin.buffer, sys.stdout.buffer
     with suppress(BrokenPipeError):
         while size := int.from_bytes(requests.read(8)):

@@ -11,6 +11,7 @@ from pathlib import Path
 from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.store import Catalog
 from keelmirror.errors import BadAnswer
+from keelmirror.node.process import run_in_background
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, State, decode_leaves
 from keelmirror.wire.messages import decode, encode
 
@@ -46,6 +47,7 @@ async def _run(*arguments: object) -> list[Blob] | None:
         process = await asyncio.create_subprocess_exec(
             sys.executable, "-Pm", __name__, *map(str, arguments), stdout=asyncio.subprocess.PIPE
         )
+        run_in_background(process.pid)
         try:
             return decode((await process.communicate())[0], list[Blob])
         finally:
@@ -70,7 +72,6 @@ def _runs(catalog: Catalog, first: int, end: int, files: bool) -> Iterator[list[
 
 def _main(catalog: str, folder: str, part: int, parts: int, files: int) -> None:
     """Write the lacking blobs of one part, or nothing."""
-    os.nice(5)  # it runs beside the serving
     store, lacking, parent = BlobStore(Path(folder), durable=True), list[Blob](), os.getppid()
     first, end = 256 * part // parts, 256 * (part + 1) // parts
     for run in _runs(Catalog(Path(catalog)), first, end, bool(files)):
