@@ -11,6 +11,7 @@ import time
 from keelmirror.gate import marks
 from keelmirror.gate.crates import AllowedCrates
 from keelmirror.gate.table import built, table
+from keelmirror.install.ancestors import HELD
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -25,7 +26,9 @@ _TICK = 20_000_000  # ns. Within one, a folder can change again and keep its dat
 _BRIEFLY, _LONGEST_PAUSE = 0.5, 5  # seconds
 _OUT_OF_MEANS = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EIO
 _MANY_NAMES = 200
-_ONE_BY_ONE = 0.02  # seconds spent on single packages, after which their whole tree is read
+# Seconds spent on single packages, after which their whole tree is read. Below `keel install` none
+# takes a round trip, and most scripts load a few. See journal/around-the-scripts.md.
+_ONE_BY_ONE = 0.2 if HELD in os.environ else 0.02
 _MOST_FOLDERS = 200_000
 
 
