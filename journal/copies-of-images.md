@@ -50,4 +50,6 @@ that file next, so it costs one more lookup. `test_stalled_downloads_of_one_upst
 
 We first meant to have a hold on a layer put a hold on its unpacked digest. Its release would then have to unpack the layer again, and could fail to. An ended hold there now only leads back to the layer's own leaf.
 
+A layer's unpacked digest has since come to be [recorded as it enters](unpacked-digests.md).
+
 [What stays open](open/image-some-copies-outlive-a-stop.md).

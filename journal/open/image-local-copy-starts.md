@@ -1,21 +1,14 @@
 # image-local-copy-starts
 
-A container whose image cannot be identified no longer starts, and Docker's are identified: see [the decision](../identifying-images.md).
+[A container whose image is not known does not start](../identifying-images.md), and [wrappers](../copying-from-stopped-images.md) refuse to copy from a stopped image, and stand in front of gVisor's and Kata's shims.
 
-What is left starts no container that the hook sees, or leaves no trace of its image.
-
-| Case | Why the hook cannot tell |
+| What is left | Why |
 |---|---|
-| `COPY --from` a stopped image, or `podman import` of its export | The result is an image that was built here. Its history names no source, and the catalog has digests of layers and not of their files |
-| A step of BuildKit outside Docker's `overlay2` store, and its cache | Its bundle names no image. Refusing those steps would end every such build, on clean bases too, so only `--strict` does |
-| Image volumes of Kubernetes, and containerd's shims for gVisor and Kata | They call neither runc nor a hook |
+| Files that were copied or exported before the stop | The result names no source. Its files could be compared with the stopped image's, but the repaired build of the same sources shares nearly all of them, so that would refuse the fix. A second engineer agreed |
+| A copy that does not pass `bin/podman` or `bin/docker`: by Compose, `buildx bake`, Buildah, the API, or the program's own path | The runtimes call no hook when they read an image |
+| A build whose sources the wrapper does not read: a remote context, an archive, a named pipe, `ONBUILD`, `--build-arg-file` | Not built |
+| In those builds, a step of BuildKit outside Docker's `overlay2` store, and its cache | Its bundle names no image. Refusing those steps would end every such build, so only `--strict` does |
+| The later containers of a Kata pod, if containerd 2 finds version 3 of the task API in the shim | containerd then sends them to the running shim, and starts no program. We read that in its `shim_manager.go`, and could not try it |
 
-The first case could be narrowed by deleting a revoked image from the runtimes' stores. That was not built. The agent is often another user than the store's, a hold must not destroy anything, and a forced removal
-ends running containers. It would also replace the refusal and its reason with "image not known", and would not reach what was copied before the stop.
-
-## A second engineer's check
-
-By reading. What was copied before the stop stands. I tried to refute it by comparing a built layer's files with the stopped image's, which the store still has. But the repaired build of the same sources shares nearly all of them, so that would refuse the fix.
-
-**The rest is not beyond control, and is only not built.** A copy after the stop needs the image in the store, from which it could be removed.
-Every shim gets a bundle that the hook can read, and containerd starts a shim by a name or a path. So a wrapper could stand in front of gVisor's and Kata's, as one does for runc. Debian's `runsc` has no shim, so I could not try that.
+Only the first is beyond knowing. For a revocation, the next three could be ended by removing the image from the store, at [a price that we did not accept](../copying-from-stopped-images.md#the-options). A hold must remove nothing, so they would stay for holds.
+The last would take a proxy of the task API, or a plug-in of containerd's NRI.

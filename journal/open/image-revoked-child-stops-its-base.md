@@ -12,3 +12,8 @@ Each attempt guessed that the image was revoked for its settings and not for its
 and pulled again, stands to the revoked image exactly as an honest base does, so nothing on the machine can tell the two apart.
 
 We undid the attempts, and refuse. The refusal names the revoked image. Pushing the base, or pulling it through an upstream, has the catalog allow it, and then it starts.
+
+Two more ways were reasoned about, and not built:
+
+- Buildah writes the base's digest into a manifest's annotations, which would tell an honest base from a rebuild. But it is the same guess. A team that pushes `FROM vendor/db` with one `ENV`, and revokes that for mining coins, means the vendor's files.
+- An option of `keel revoke` could say that only the settings are meant. That would end the guess. But whoever knows to give it can as well push the base, which also works after the revocation.

@@ -23,3 +23,9 @@ It also stays open until the search has reached a repository, which after 150,00
 
 The argument stands for an index whose bytes keel never gets: a digest cannot be inverted. I looked for ways in which they arrive later. A push of the revoked index is one, and I tried it: the push is refused, and its platform is stopped from then on.
 The 80 minutes are no such remainder. They are the price of 32 requests a second, which the README now says.
+
+## No cheap and exact search
+
+The distribution API lists a repository's tags, and the referrers of a subject. An index is no referrer of its platforms, and nothing lists manifests that have no tag. So a request can rule out one digest, and an exact search needs one for each.
+Resolving the tags first would find a tagged index sooner, but not one whose tag has moved, as it has once its publisher has pushed a fix. A higher rate would spend the allowance that upstream gives the company's pulls.
+A revocation that names the repository needs no search. All this was only reasoned about.

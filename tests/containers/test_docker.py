@@ -4,10 +4,11 @@ import json
 
 import pytest
 
+from keelmirror.containers.commands import MAX_FILE_BYTES
 from tests.containers.test_runtimes import Node, outage
 from tests.support.agent import RunningAgent
 from tests.support.cluster import running_cluster
-from tests.support.containers import container_host
+from tests.support.containers import DOCKER, container_host
 from tests.support.images import docker_registry
 
 pytestmark = [pytest.mark.mounts, pytest.mark.xdist_group("docker")]
@@ -90,6 +91,34 @@ def test_a_build_runs_on_a_clean_base_and_not_on_a_revoked_one(node, buildkit):
     assert "mines coins" in start(node, "app").stderr
     done = build(node, "late", base, buildkit=buildkit)
     assert done.returncode and "mines coins" in done.output and text not in done.output
+
+
+@pytest.mark.parametrize("buildkit", [False, True])
+def test_the_wrapper_lets_no_build_or_export_take_from_a_revoked_image(node, buildkit):
+    (bad, text, digest), (good, *_) = (pushed(node, HOSTS[0], it) for it in ("bad", "good"))
+    for name in (bad, good):
+        node.host.docker("pull", name)
+    if DOCKER.exists():  # ahead of any that the machine has
+        (node.host.folder / "bin/docker").symlink_to(DOCKER)
+    node.set_up()
+    node.host.wraps, env = True, {"DOCKER_BUILDKIT": str(int(buildkit))}
+
+    def copy(source):
+        steps = f"FROM {good}\nCOPY --from={source} /text /text"
+        return node.host.docker("build", "--tag=copy", "-", input=steps, env=env, code=None)
+
+    assert (done := copy(bad)).returncode == 0, done.output
+    (context := node.host.folder / "large").mkdir()
+    (context / "Dockerfile").write_text(f"FROM {good}\nCOPY padding /")
+    (context / "padding").write_bytes(bytes(MAX_FILE_BYTES))
+    piped = 'tar -cC "$1" . | "$0" build -', node.host.settings / "bin/docker", context
+    node.host.run("sh", "-c", *piped, env=env)
+    container = node.host.docker("create", bad).stdout.strip()
+    node.agent.revoke(digest, reason="mines coins")
+    assert "mines coins" in copy(bad).stderr and copy(good).returncode == 0
+    assert "mines coins" in node.host.docker("export", container, code=1).stderr
+    done = build(node, "late", bad, buildkit=buildkit)  # whose step the hook cannot judge here
+    assert "mines coins" in done.stderr and text not in done.output
 
 
 def test_only_strict_refuses_a_step_whose_base_cannot_be_told(node):

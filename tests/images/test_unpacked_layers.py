@@ -14,15 +14,18 @@ import pytest
 import pyzstd
 
 from keelmirror.authority.rules.copies import UNPACKED
+from keelmirror.authority.rules.steps import step_of
 from keelmirror.authority.serving import image_copies, unpacking
 from keelmirror.authority.serving.writing import Writing
 from keelmirror.catalog.view import FORMAT_SETTING
 from keelmirror.ecosystems.linked import digest_in, in_any_compression
 from keelmirror.ecosystems.oci import layers
+from keelmirror.ecosystems.oci.manifests import describe
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Damaged
-from keelmirror.verify.leaves import Setting, setting_key
+from keelmirror.verify.leaves import Blob, Setting, setting_key
 from keelmirror.wire.frames import INLINE_LIMIT
-from keelmirror.wire.writes import Stop, Unpacked, Write
+from keelmirror.wire.writes import Publish, Stop, Unpacked, Write
 from tests.authority.test_long_writes import Leading
 from tests.images.test_copies import recompressed
 from tests.images.test_page_references import search
@@ -104,6 +107,10 @@ def earlier(tmp_path):
     )
 
 
+def after(event):
+    return lambda *arguments: event.wait(120) and layers.unpacked_digest(*arguments)
+
+
 async def until(condition):
     async with asyncio.timeout(120):
         while not condition():
@@ -123,12 +130,7 @@ async def test_a_slow_layer_is_revoked_first_and_its_other_compressions_after_it
     earlier, monkeypatch, writer_leaves
 ):
     erased, view = threading.Event(), earlier.catalog.catalog.view
-
-    def slowly(*arguments):
-        erased.wait(120)
-        return layers.unpacked_digest(*arguments)
-
-    monkeypatch.setattr(unpacking, "unpacked_digest", slowly)
+    monkeypatch.setattr(unpacking, "unpacked_digest", after(erased))
     monkeypatch.setattr(image_copies, "WAIT_SECONDS", 0.1)
     copier = SimpleNamespace(origin=earlier.origin)
     earlier.origin.publishing = lambda _: threading.Lock()
@@ -142,6 +144,18 @@ async def test_a_slow_layer_is_revoked_first_and_its_other_compressions_after_it
     erased.set()
     await until(lambda: view().tombstone(in_any_compression(unpacked(earlier.part))))
     assert writer_leaves or not (await command).unread_bytes
+
+
+async def test_a_push_does_not_wait_for_a_slow_layer_which_is_recorded_later(earlier, monkeypatch):
+    pushed = threading.Event()
+    monkeypatch.setattr(unpacking, "unpacked_digest", after(pushed))
+    entry = describe(Target("oci", "b"), "blob", Blob.of(earlier.part.data)).entry
+    steps = [step_of(Publish(entry), ADMIN, ())]
+    assert await earlier.unpacker.with_digests(earlier.leading, steps) == steps
+    earlier.path.unlink()
+    pushed.set()
+    await until(earlier.record)
+    assert earlier.record() == unpacked(earlier.part)
 
 
 def test_intake_cannot_record_a_layer_that_is_stored_or_not_stopped(earlier):

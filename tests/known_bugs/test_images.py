@@ -24,12 +24,20 @@ def test_an_index_that_is_revoked_unread_stops_a_platforms_copy(agent, repositor
 @pytest.mark.known_bug("image-local-copy-starts")
 @pytest.mark.mounts
 @pytest.mark.parametrize("node", ["podman"], indirect=True)
-def test_what_a_build_copies_from_a_revoked_image_does_not_start(node):
+@pytest.mark.parametrize("when", ["before the stop", "past the wrapper"])
+def test_what_a_build_copies_from_a_revoked_image_does_not_start(node, when):
     node.set_up()
     (bad, text, digest), (good, *_) = pulled(node), pulled(node, "good")
+    steps, node.host.wraps = (
+        f"FROM {good}\nCOPY --from={bad} /text /text",
+        when == "before the stop",
+    )
+    if node.host.wraps:
+        build(node, "copy", steps)
     node.agent.revoke(digest, reason="mines coins")
     assert "mines coins" in node.refusal(bad)
-    build(node, "copy", f"FROM {good}\nCOPY --from={bad} /text /text")
+    if not node.host.wraps:
+        build(node, "copy", steps)
     done = node.host.podman("run", "--rm", "--pull=never", "copy", code=None)
     expect_fixed(done.stdout != text, done.output)
 

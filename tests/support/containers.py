@@ -47,6 +47,7 @@ class Host:
 
     def __init__(self, folder, init):
         self.folder, self.settings = folder, folder / "settings"
+        self.wraps = False  # whether `podman` and `docker` are the wrappers in `settings`
         spaces = f"/proc/{init.pid}/ns"
         self.enter = ["nsenter", "--preserve-credentials", f"--user={spaces}/user"]
         self.enter += [f"--mount={spaces}/mnt", f"--pid={spaces}/pid_for_children"]
@@ -98,7 +99,10 @@ class Host:
         """With the registries.conf and the containers.conf of `settings`."""
         places = "--root", self.folder / "podman", "--runroot", "/run/podman"
         own = {"CONTAINERS_CONF_OVERRIDE": str(self.settings / "containers.conf")}
-        return self.run(PODMAN, *places, *words, env=own, **options)
+        return self.run(self._program(PODMAN), *places, *words, env=own, **options)
+
+    def _program(self, real):
+        return self.settings / "bin" / real.name if self.wraps else real
 
     def link_programs(self):
         """As into /usr/local/sbin."""
@@ -140,7 +144,7 @@ class Host:
         eventually(lambda: self.docker("version", code=None).returncode == 0, 120)
 
     def docker(self, *words, **options):
-        program = DOCKER if DOCKER.exists() else "docker"
+        program = self._program(DOCKER if DOCKER.exists() else Path("docker"))
         return self.run(program, "--host", self.env["DOCKER_HOST"], *words, **options)
 
     def ctr(self, *words, **options):

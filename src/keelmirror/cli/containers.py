@@ -9,6 +9,7 @@ from keelmirror.cli.report import Failure, Partial, count, finish, note, say
 from keelmirror.client.client import Client
 from keelmirror.config import home_path, load_client_config
 from keelmirror.containers import drop_ins, settings
+from keelmirror.containers.image import COMMANDS
 from keelmirror.containers.known import remember_settings, remember_store
 from keelmirror.containers.running import running_containers
 from keelmirror.ecosystems.oci import OCI
@@ -52,9 +53,15 @@ def set_up(folder: Path, strict: bool, allow_unknown: bool) -> None:
         f'  Kubernetes  config_path = "{folder}/certs.d" for the registry, in config.toml',
         f'              BinaryName = "{folder}/{settings.RUNC}" among the options of runc there',
         f'              hooks_dir = ["{folder}/hooks.d"] for CRI-O',
+        *(
+            f"  Builds      link {folder}/bin/{it} into a folder that is first on users' PATH"
+            for it in COMMANDS
+            if f"bin/{it}" in files
+        ),
         "containers.conf covers `podman build` too. At each login, profile.sh links registries.conf"
         " into ~/.config/containers for users who have such settings of their own."
-        " bin gives `ctr` the effect of --hosts-dir and --runc-binary.",
+        " bin gives `ctr` the effect of --hosts-dir and --runc-binary, covers gVisor and Kata if"
+        " they are installed, and keeps `podman` and `docker` from copying out of a stopped image.",
     )
     if link := drop_ins.link_own(folder):
         say(f"Linked {link}, since you have settings for registries of your own.")

@@ -56,7 +56,8 @@ def _of_containerd(bundle: str, home: str, running: bool) -> tuple[list[Image], 
     if docker.is_build_step(bundle):
         raise UnknownBase
     if running and os.path.exists(f"{bundle}/{_NOTE}"):
-        return [Image(**read_json(bundle, _NOTE))], os.readlink(f"{bundle}/work").rsplit("/", 3)[0]
+        store = os.readlink(f"{bundle}/work").rsplit("/", 3)[0]
+        return [Image(**read_json(bundle, _NOTE)), *containerd.volumes_of(bundle, store)], store
     images, store = containerd.images_of(bundle, home, running=running)
     if not running:
         try:
@@ -64,7 +65,7 @@ def _of_containerd(bundle: str, home: str, running: bool) -> tuple[list[Image], 
                 note.write(images[0].encoded())
         except OSError:
             pass  # only `keel check` needs it, and says so
-    return images, store
+    return images + containerd.volumes_of(bundle, store), store
 
 
 def stored_images(store: str) -> list[Image]:

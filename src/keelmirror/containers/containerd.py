@@ -4,10 +4,11 @@ import os
 from hashlib import sha256
 
 from keelmirror.containers import bolt
-from keelmirror.containers.image import KNOWN, UNREADABLE, Image, UnknownImage, read_json
+from keelmirror.containers.image import KNOWN, UNREADABLE, Image, UnknownImage, read_json, sha256_of
 
 METADATA = "io.containerd.metadata.v1.bolt/meta.db"
 _BLOBS = "io.containerd.content.v1.content/blobs"
+_VOLUMES = "/io.containerd.grpc.v1.cri/image-volumes/"
 
 
 def images_of(bundle: str, home: str, *, running: bool) -> tuple[list[Image], str]:
@@ -41,6 +42,18 @@ def images_of(bundle: str, home: str, *, running: bool) -> tuple[list[Image], st
         if found := [Image(**read_json(folder, it)) for it in earlier] + named[: not running]:
             return found, root
     raise UnknownImage(f"{name} has changed since the container was made")
+
+
+def volumes_of(bundle: str, root: str) -> list[Image]:
+    """Kubernetes's image volumes, which containerd mounts at STATE/image-volumes/POD/DIGEST."""
+    sources = (it.get("source", "") for it in read_json(bundle, "config.json").get("mounts") or ())
+    below = (it.partition(_VOLUMES)[2].split("/") for it in sources)
+    if not (digests := sha256_of([f"sha256:{it}" for parts in below for it in parts[1:2]])):
+        return []
+    found = [it for it in stored_images(root) if not {*digests}.isdisjoint(it.manifests)]
+    # An artifact, or an image that has lost its names, is judged by that digest alone.
+    known = {digest for it in found for digest in it.manifests}
+    return found + [Image(it, [], [it], []) for it in digests if it not in known]
 
 
 def stored_images(root: str) -> list[Image]:

@@ -36,7 +36,7 @@ def images_of(bundle: str, root: str) -> tuple[list[Image], str]:
     if not (found := [it for it in found if set(platform) <= set(it.manifests)]):
         raise UnknownImage(f"Docker no longer has its image, sha256:{digest}")
     for image in found:
-        image.key, image.names = image.config, [_in_full(record["Config"]["Image"])]
+        image.key, image.names = image.config, [in_full(record["Config"]["Image"])]
     return found, store
 
 
@@ -90,7 +90,7 @@ def _image(store: str, config: str, references: dict[str, list[str]]) -> Image:
     """Docker keeps no manifests, so any digest that it was pulled by may be an index's."""
     names = references.get(f"sha256:{config}", [])
     pulled = list(dict.fromkeys(sha256_of([it.partition("@")[2] for it in names])))
-    image = Image(config, [*map(_in_full, names)], pulled, [config], [*pulled])
+    image = Image(config, [*map(in_full, names)], pulled, [config], [*pulled])
     image.configure(read_json(store, _CONFIGS, config))
     image.blobs += _as_pulled(store, image.layers)
     return image
@@ -108,7 +108,7 @@ def _as_pulled(store: str, layers: list[str]) -> list[str]:
     return list(dict.fromkeys(sha256_of(found)))
 
 
-def _in_full(name: str) -> str:
+def in_full(name: str) -> str:
     first, slash, _ = name.partition("/")
     if not slash:
         return f"docker.io/library/{name}"

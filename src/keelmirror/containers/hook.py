@@ -6,9 +6,11 @@ import sys
 
 from keelmirror.containers.bundles import bases_of, images_of
 from keelmirror.containers.image import (
+    COMMANDS,
     DOUBT_BYTES,
     DOUBTED,
     KNOWN,
+    SHIM,
     SOCKET,
     UNREADABLE,
     Image,
@@ -25,7 +27,10 @@ from keelmirror.run.launcher import at_socket
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     import socket
+    from collections.abc import Callable
     from typing import Any
+
+    Bases = Callable[[], list[Image]]
 else:  # its wrapper takes milliseconds to build enums
     import _socket as socket
 
@@ -38,11 +43,17 @@ _LOADING_SECONDS = 20  # for a process that asks in the agent's place
 
 
 def main(home: str, strict: bool, arguments: list[str], allow_unknown: bool = False) -> None:
-    """Without arguments, an OCI hook. With them, a runtime's command line, which it then runs."""
+    """Without arguments, an OCI hook. With them, the command line of a runtime, a shim, `podman`
+    or `docker`, which it then runs.
+    """
     if not arguments:
         bundle = parse_json(sys.stdin.buffer.read())["bundle"]
+    elif (program := os.path.basename(arguments[0])) in COMMANDS:
+        if refusal := _refusal_of_command(arguments, home, strict):
+            sys.exit(f"keel: {refusal}\nTo examine it, call {arguments[0]} itself.")
+        bundle = ""
     else:
-        bundle = _after("--bundle", arguments)
+        bundle = os.getcwd() if program.startswith(SHIM) else _after("--bundle", arguments)
     if bundle and (refusal := _refusal(bundle, home, strict, allow_unknown)):
         if log := _after("--log", arguments):  # from which containerd takes its message
             import json
@@ -72,19 +83,34 @@ def _refusal(bundle: str, home: str, strict: bool, allow_unknown: bool) -> str:
     return _stop(images, store, home, strict)
 
 
-def _stop(images: list[Image], store: str, home: str, strict: bool) -> str:
+def _refusal_of_command(arguments: list[str], home: str, strict: bool) -> str:
+    from keelmirror.containers.commands import Command
+
+    def refusal() -> str:
+        if (images := command.images()) and not os.access(home, os.R_OK | os.X_OK):
+            print(f"keel: cannot judge what this copies: {home} is not readable", file=sys.stderr)
+        return _stop(images, "", home, strict, lambda: command.bases(images))
+
+    command = Command(arguments)
+    return refusal() if (first := refusal()) and command.pull_ahead() else first
+
+
+def _stop(
+    images: list[Image], store: str, home: str, strict: bool, find_bases: "Bases | None" = None
+) -> str:
     if not images:
         return ""
+    find_bases = find_bases or (lambda: bases_of(images, store))
     question = {"images": [*map(vars, images)], "store": store, "strict": strict}
     answer = {"refusal": ""}
     try:
         try:
             # The agent may be another user, who cannot read the store.
             if (answer := _ask_agent(question, home, strict))["unlisted"]:
-                bases = [*map(vars, bases_of(images, store))]
+                bases = [*map(vars, find_bases())]
                 answer = _ask_agent(question | {"bases": bases}, home, strict) if bases else answer
         except (OSError, EOFError):
-            bases = [*map(vars, _stored_bases(images, store))]
+            bases = [*map(vars, _stored_bases(find_bases))]
             answer = _ask_mirrors(question | {"bases": bases}, home, strict)
         return str(answer["refusal"])
     except (OSError, EOFError, ValueError, UnknownImage) as error:
@@ -95,20 +121,20 @@ def _stop(images: list[Image], store: str, home: str, strict: bool) -> str:
         name = [*images[0].names, images[0].key][0]
         return f"refused {name}: stale (no fresh verdict for {home}: {trouble})"
     doubtful = [it for it in images if not it.was_allowed(home)]
-    others = _known_bases(doubtful, store, home) if doubtful else []
+    others = _known_bases(find_bases, home) if doubtful else []
     return next(filter(None, (_saved_refusal_of_base(it, others, home) for it in doubtful)), "")
 
 
-def _stored_bases(images: list[Image], store: str) -> list[Image]:
+def _stored_bases(find_bases: "Bases") -> list[Image]:
     try:
-        return bases_of(images, store)
+        return find_bases()
     except UnknownImage:
         return []
 
 
-def _known_bases(images: list[Image], store: str, home: str) -> list[Image]:
+def _known_bases(find_bases: "Bases", home: str) -> list[Image]:
     """With all that the agent remembers, since a base may have been removed from the store."""
-    found, folder = _stored_bases(images, store), f"{home}/{KNOWN}"
+    found, folder = _stored_bases(find_bases), f"{home}/{KNOWN}"
     for key in os.listdir(folder) if os.access(folder, os.R_OK) else ():
         try:
             found.append(Image(**read_json(folder, key)))

@@ -19,6 +19,8 @@ DOUBTED = (
 DOUBT_BYTES = 8  # as in `verify.records`, which takes too long to import
 SETTINGS = "images/settings.json"  # the configuration by which the hook asks without an agent
 SOCKET = "starts"  # at which the agent answers the hook
+COMMANDS = "podman", "docker"  # which copy from images without a container
+SHIM = "containerd-shim-"  # how the names of containerd's shims start
 
 
 class UnknownImage(Exception):

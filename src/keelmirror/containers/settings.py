@@ -2,15 +2,18 @@
 
 import json
 import os
+import re
 import shlex
 import shutil
 import sys
 from collections.abc import Iterable
-from itertools import count
+from contextlib import suppress
+from itertools import count, product
 from pathlib import Path
 
 import keelmirror
 from keelmirror.containers import drop_ins
+from keelmirror.containers.image import COMMANDS, SHIM
 from keelmirror.disk import replace_file
 from keelmirror.errors import KeelError
 
@@ -20,9 +23,13 @@ PROGRAMS = (
 )
 _MARK = "Written by `keel setup --containers`"
 _USUAL = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
-_RUNTIME = """case " $* " in *" --bundle "*) {};; esac
+_WRAPPER = """case " $* " in {}) {};; esac
 exec "$real" "$@"
 """
+# The calls of each that the hook judges.
+_RUNTIME, _SHIM = '*" --bundle "*', '*" start "'
+_COMMAND = "|".join(f'*" {it} "*' for it in ("build", "b", "export", "cp", "commit"))
+_SHIMS = f"{SHIM}runsc-*", f"{SHIM}kata-*"  # gVisor's and Kata's, which do not call runc
 # ctr has no setting for this. The option goes after the first verb that downloads.
 _CTR = """before= given=
 for word; do
@@ -72,10 +79,12 @@ def files_for(
     files[HOOK] = f'{start}exec {shlex.join([sys.executable, "-ISc", code])} "$@"\n'
     run_hook = f'exec {shlex.quote(str(folder / HOOK))} "$real" "$@"'
     # Podman prefers crun, and would take a wrapper of it for the program.
-    has_crun = shutil.which("crun", path=f"{os.environ.get('PATH', '')}:{_USUAL}")
-    runtimes = {f"bin/{it}": it for it in ("runc", "crun")[: 1 + bool(has_crun)]}
-    for name, runtime in (runtimes | {RUNC: "runc"}).items():
-        files[name] = start + _finding(runtime, f"{folder}/bin") + _RUNTIME.format(run_hook)
+    runtimes = {f"bin/{it}": it for it in ("runc", *_installed(folder, "crun", "runsc"))}
+    wrappers = {name: (it, _RUNTIME) for name, it in (runtimes | {RUNC: "runc"}).items()}
+    wrappers |= {f"bin/{it}": (it, _SHIM) for it in _installed(folder, *_SHIMS)}
+    wrappers |= {f"bin/{it}": (it, _COMMAND) for it in _installed(folder, *COMMANDS)}
+    for name, (program, calls) in wrappers.items():
+        files[name] = start + _finding(program, f"{folder}/bin") + _WRAPPER.format(calls, run_hook)
     files["bin/ctr"] = (
         start + _finding("ctr", f"{folder}/bin") + _CTR.format(shlex.quote(str(folder / "certs.d")))
     )
@@ -91,6 +100,17 @@ def files_for(
     hook = {"version": "1.0.0", "hook": {"path": str(folder / HOOK)}, "when": {"always": True}}
     files["hooks.d/keel.json"] = json.dumps(hook | {"stages": ["createRuntime"]}, indent=2) + "\n"
     return files
+
+
+def _installed(folder: Path, *patterns: str) -> list[str]:
+    """The names of such programs, where a wrapper in `folder` would find them."""
+    places = [Path(it) for it in (*os.get_exec_path(), *_USUAL.split(":")) if os.path.isabs(it)]
+    found = set[str]()
+    for place, pattern in product(places, patterns):
+        with suppress(OSError):
+            programs = (it for it in place.glob(pattern) if os.access(it, os.X_OK))
+            found.update(it.name for it in programs if it.resolve().parent != folder / "bin")
+    return sorted(it for it in found if re.fullmatch(r"[\w.-]+", it))
 
 
 def _finding(program: str, own: str) -> str:

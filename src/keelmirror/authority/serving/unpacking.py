@@ -1,7 +1,7 @@
 """The leader's record of each layer's unpacked digest, by which a stop reaches other compressions.
 
-A push is saved together with it. An upstream's large layer follows in the background, since a pull
-is waiting, and so does whatever entered without one. See journal/unpacked-digests.md.
+A write is saved together with those that are quick. The others follow in the background, and so
+does whatever entered without one. See journal/unpacked-digests.md.
 """
 
 import asyncio
@@ -25,7 +25,6 @@ from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.oci.layers import unpacked_digest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
-from keelmirror.node.lanes import each
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import FORMAT, Blob, Entry, decode_leaves
 from keelmirror.wire.frames import INLINE_LIMIT
@@ -33,9 +32,10 @@ from keelmirror.wire.frames import INLINE_LIMIT
 log = logging.getLogger(__name__)
 
 LOOK_SECONDS = 0.25
+WAIT_SECONDS = 1  # of one write. A runtime gives up on a push that has no answer in 30 s
 PASS_SECONDS = 3600  # between looks at all layers, for those that could not be read
 SAVE_SECONDS = 1  # of background work in one version
-THREADS, AT_ONCE, MAX_OPEN = 4, 2, 256
+THREADS, MAX_OPEN = 2, 256
 ROWS = 200  # that are read from one view
 
 
@@ -46,14 +46,20 @@ async def reporting(work: "asyncio.Future[bytes]", advanced: Callable[[], None])
     return work.result()
 
 
+def _recording(layer: bytes, unpacked: bytes) -> Edit:
+    return Edit(lambda plan: copies.record(plan, layer, unpacked))
+
+
 class Unpacker:
     def __init__(self, origin: OriginStore, leading: Callable[[], Sequencer | None]) -> None:
         self._origin, self._leading, self._view = origin, leading, origin.signed_catalog.view
         self._running: dict[bytes, asyncio.Future[bytes]] = {}
-        self._admitted: dict[Blob, None] = {}  # of upstreams, and still to be unpacked
+        self._admitted: dict[Blob, None] = {}  # and still to be unpacked
         self._too_slow: set[bytes] = set()
         self._finishing: set[asyncio.Future[bytes]] = set()
-        self._threads, self._has_ended = ThreadPoolExecutor(THREADS, "unpacking"), False
+        # Two sets, so that no small layer waits for a large one.
+        self._threads = [ThreadPoolExecutor(THREADS, "unpacking") for _ in range(2)]
+        self._has_ended = False
 
     def start(self, layer: Blob) -> "asyncio.Future[bytes]":
         """Gives nothing if the layer cannot be read. It is opened now, so that a revocation which
@@ -69,9 +75,7 @@ class Unpacker:
     async def _unpack(self, layer: Blob, file: IO[bytes] | None) -> bytes:
         if not (file := file or await open_stored(self._origin, layer)):
             return b""
-        threads = (
-            self._threads if layer.size > INLINE_LIMIT else None
-        )  # so none waits for a large one
+        threads = self._threads[layer.size > INLINE_LIMIT]
         try:
             return await asyncio.get_running_loop().run_in_executor(
                 threads, self._digest_of, layer, file
@@ -88,25 +92,26 @@ class Unpacker:
     def _lacks(self, digest: bytes) -> bool:
         return not (digest in self._too_slow or self._view().setting(copies.UNPACKED, digest.hex()))
 
-    async def with_digests(self, steps: Sequence[Step], advanced: Callable[[], None]) -> list[Step]:
-        """For a write whose bytes have arrived."""
-        steps = [*steps]
-
-        async def add(row: tuple[int, Add]) -> None:
-            at, step = row
-            layer = step.entry.blob
-            is_awaited = not step.upstream or layer.size <= INLINE_LIMIT
-            if is_awaited and not await self._origin.not_on_disk([layer]):
-                steps[at] = step._replace(unpacked=await reporting(self.start(layer), advanced))
-            else:
-                self._admitted[layer] = None
-
-        adds = ((at, it) for at, it in enumerate(steps) if type(it) is Add and not it.unpacked)
-        if rows := [
-            (at, it) for at, it in adds if images.is_part(it.entry) and self._lacks(it.entry.digest)
-        ]:
-            await each(rows, add, AT_ONCE)
-        return steps
+    async def with_digests(self, sequencer: Sequencer, steps: Sequence[Step]) -> Sequence[Step]:
+        """For a write whose bytes have arrived. A pull waits for no large layer of an upstream."""
+        adds = (it for it in steps if type(it) is Add and images.is_part(it.entry))
+        new = {it.entry.blob: it for it in adds if not it.unpacked and self._lacks(it.entry.digest)}
+        if not new:
+            return steps
+        later = {blob for blob, it in new.items() if it.upstream and blob.size > INLINE_LIMIT}
+        later.update(await self._origin.not_on_disk([*new]))
+        self._admitted |= dict.fromkeys(later)
+        started = {it.digest: self.start(it) for it in new if it not in later}
+        if started:
+            await asyncio.wait(started.values(), timeout=WAIT_SECONDS)
+        for layer, work in started.items():
+            if not work.done():
+                self.finish(sequencer, work, partial(_recording, layer))
+        found = {layer: work.result() for layer, work in started.items() if work.done()}
+        return [
+            it._replace(unpacked=found.get(it.entry.digest, it.unpacked)) if type(it) is Add else it
+            for it in steps
+        ]
 
     def finish(
         self, sequencer: Sequencer, work: "asyncio.Future[bytes]", edit: Callable[[bytes], Edit]
@@ -171,7 +176,7 @@ class Unpacker:
         edits, since = list[Step](), time.monotonic()
         async for layer in layers:
             if unpacked := await asyncio.shield(self.start(layer)):
-                edits.append(Edit(partial(copies.record, layer=layer.digest, unpacked=unpacked)))
+                edits.append(_recording(layer.digest, unpacked))
             if edits and time.monotonic() - since >= SAVE_SECONDS:
                 await sequencer.submit(WriteJob(edits))
                 edits, since = [], time.monotonic()

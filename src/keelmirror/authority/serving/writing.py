@@ -254,7 +254,7 @@ class Writing:
                 if adds and self._keeper:
                     job.steps = await self._keeper.with_licenses(job.steps, self._pace)
                 if adds and self._unpacker:
-                    job.steps = await self._unpacker.with_digests(job.steps, self._advanced)
+                    job.steps = await self._unpacker.with_digests(self._sequencer, job.steps)
                 if job.needs_reservation and not await self._reserve(job, write, stack):
                     return await self._unchanged(Tally(changed))
                 for latest in self._latest.values():

@@ -1,0 +1,180 @@
+"""The stored images that a command of `podman` or `docker` takes files from.
+
+`COPY --from` and an export start no container, and their results do not name their source. So a
+wrapper of the command asks first. It asks the program, since Docker's store is only root's to read.
+"""
+
+import os
+import subprocess
+import tempfile
+from contextlib import suppress
+from hashlib import sha256
+from typing import Any
+
+from keelmirror.containers.containerfile import Build, images_used
+from keelmirror.containers.docker import in_full
+from keelmirror.containers.image import UNREADABLE, Image, parse_json, sha256_of
+
+MAX_FILE_BYTES = 4 << 20
+# Of the options before a verb. The others have a value.
+_SWITCHES = {"-D", "--debug", "--tls", "--tlsverify", "-r", "--remote", "--syslog", "--noout"}
+_SWITCHES |= {"--transient-store", "-h", "--help", "-v", "--version"}
+_GROUPS = "image", "container", "builder", "buildx"
+_NO_CONTEXT = "-t", "--tag", "-f", "--file", "-o", "--output", "--target", "--build-arg"
+_ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
+
+
+class Command:
+    def __init__(self, arguments: list[str]) -> None:
+        at = _after_options(arguments, 1)
+        self._program = arguments[:at]  # with the options that choose a store or a daemon
+        if arguments[at : at + 1] and arguments[at] in _GROUPS:
+            at = _after_options(arguments, at + 1)
+        self._verb, *self._words = arguments[at:] or [""]
+        self._names = self._sources()
+
+    def images(self) -> list[Image]:
+        """Those that are stored. The others have to be pulled, which is judged too."""
+        return [*map(_image, self._inspect("image", self._names))]
+
+    def bases(self, images: list[Image]) -> list[Image]:
+        listed = self._run("images", "--quiet", "--no-trunc").decode().split()
+        others = (_image(it) for it in self._inspect("image", [*dict.fromkeys(listed)]))
+        keys = {it.key for it in images}
+        return [
+            it for it in others if it.key not in keys and any(i.has_layers_of(it) for i in images)
+        ]
+
+    def pull_ahead(self) -> bool:
+        """If the build would, since a name may have moved on to a fix."""
+        asked = (it.partition("=")[2] for it in self._words if it.startswith("--pull"))
+        is_due = any(it in ("", "true", "always", "newer") for it in asked)
+        if is_due := is_due and "--pull-never" not in self._words:
+            for name in self._names:
+                self._run("pull", "--quiet", name)
+        return is_due
+
+    def _sources(self) -> list[str]:
+        plain = [it for it in self._words if not it.startswith("-")]
+        if self._verb in ("build", "b"):
+            return images_used(self._containerfile(), self._build())
+        if self._verb == "cp":
+            containers = [it.partition(":")[0] for it in plain[:1] if ":" in it]
+        elif self._verb == "export" or (
+            self._verb == "commit" and {"--squash", "--squash=true", "-s"} & {*self._words}
+        ):
+            containers = [it for it in plain if it not in self._values("-o", "--output")]
+        else:
+            return []
+        return [it["Image"] for it in self._inspect("container", containers) if it.get("Image")]
+
+    def _build(self) -> Build:
+        def last(option: str) -> str:
+            return ["", *self._values(option)][-1]
+
+        given = (it.partition("=") for it in self._values("--build-arg"))
+        arguments = {
+            name: value if has_value else os.environ[name]
+            for name, has_value, value in given
+            if has_value or name in os.environ
+        }
+        own = _ARCHITECTURES.get(os.uname().machine, os.uname().machine)
+        wanted = [*last("--platform").split(",")[0].split("/")[1:], own][0]
+        return Build(
+            arguments,
+            {"TARGETARCH": wanted, "BUILDARCH": own, "TARGETOS": "linux", "BUILDOS": "linux"},
+            dict(it.partition("=")[::2] for it in self._values("--build-context")),
+            last("--target"),
+            last("--from"),
+            drops_layers="--squash-all" in self._words
+            or any(map(_is_of_files, self._values("-o", "--output"))),
+        )
+
+    def _containerfile(self) -> str:
+        """Empty if it is not on this machine, or in an archive."""
+        pairs = zip(["", *self._words], self._words, strict=False)
+        plain = [it for before, it in pairs if before not in _NO_CONTEXT]
+        context = next((it for it in reversed(plain) if it == "-" or os.path.isdir(it)), ".")
+        if not (names := self._values("-f", "--file")):
+            is_docker = os.path.basename(self._program[0]) == "docker"
+            usual = ("Containerfile", "Dockerfile", "dockerfile")[is_docker:]
+            paths = (f"{context}/{it}" for it in usual)
+            is_remote = context == "." and "." not in plain and any("://" in it for it in plain)
+            names = ["-"] if context == "-" else [*filter(os.path.isfile, paths)][: not is_remote]
+        texts = []
+        for name in names:
+            if name == "-":
+                texts.append(_peek_at_input())
+                continue
+            path = name if os.path.exists(name) else f"{context}/{name}"
+            if os.path.isfile(path):  # reading a pipe would leave nothing for the program
+                with suppress(OSError), open(path, "rb") as file:
+                    texts.append(file.read(MAX_FILE_BYTES))
+        return b"\n".join(texts).decode("utf-8-sig", "replace")
+
+    def _values(self, *options: str) -> list[str]:
+        found = []
+        for before, word in zip(["", *self._words], self._words, strict=False):
+            name, has_value, value = word.partition("=")
+            if before in options:
+                found.append(word)
+            elif has_value and name in options:
+                found.append(value)
+            elif word[:2] in options and word[2:]:
+                found.append(word[2:])
+        return found
+
+    def _inspect(self, kind: str, names: list[str]) -> list[Any]:
+        """Both programs describe those that they have, and then fail for the others."""
+        with suppress(*UNREADABLE):
+            return list(parse_json(self._run(kind, "inspect", "--", *names))) if names else []
+        return []
+
+    def _run(self, *words: str) -> bytes:
+        command = [*self._program, *words]
+        return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True).stdout
+
+
+def _after_options(arguments: list[str], at: int) -> int:
+    while at < len(arguments) and (word := arguments[at]).startswith("-"):
+        is_whole = word in _SWITCHES or "=" in word or (word[1:2] != "-" and len(word) > 2)
+        at += 1 if is_whole else 2
+    return at
+
+
+def _is_of_files(output: str) -> bool:
+    return "type=" not in output or bool({"type=local", "type=tar"} & {*output.split(",")})
+
+
+def _peek_at_input() -> bytes:
+    """Nothing of an archive. The program then reads what this has taken, and the rest."""
+    start = bytearray()
+    while more := os.read(0, MAX_FILE_BYTES - len(start)):
+        start += more
+    reading, writing = os.pipe()
+    with tempfile.TemporaryFile() as copy:
+        copy.write(start)
+        copy.seek(0)
+        command = ["cat", f"/dev/fd/{copy.fileno()}", *["-"] * (len(start) == MAX_FILE_BYTES)]
+        subprocess.Popen(command, stdout=writing, pass_fds=[copy.fileno()])
+    os.close(writing)
+    os.dup2(reading, 0)
+    return b"" if b"\0" in start else bytes(start)
+
+
+def _image(described: Any) -> Image:
+    """Its key is not the store's, so that it replaces no fuller record of the same image."""
+    config = described["Id"].removeprefix("sha256:")
+    lists = (described.get(it) or () for it in ("RepoTags", "RepoDigests", "NamesHistory"))
+    names = [*dict.fromkeys(in_full(it) for each in lists for it in each)]
+    pulled = [*dict.fromkeys(sha256_of([it.partition("@")[2] for it in names]))]
+    image = Image(sha256(config.encode()).hexdigest(), names, pulled, [config], [*pulled])
+    image.configure(
+        {
+            "rootfs": {"diff_ids": (described.get("RootFS") or {}).get("Layers")},
+            "history": described.get("History"),
+            "config": described.get("Config"),
+            "created": not (described.get("Created") or "0001").startswith("0001"),
+        }
+    )
+    return image
