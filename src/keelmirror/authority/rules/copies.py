@@ -87,7 +87,7 @@ def stop_other_compressions(
     Otherwise an ended hold there leads to the layer's own leaf, which says if it is still stopped.
     For a token with prefixes it has those as its `versions`, and counts only in their repositories.
     """
-    layer = step.target.digest or b""
+    record(plan, layer := step.target.digest or b"", unpacked)
     key = tombstone_key(digest := in_any_compression(unpacked))
     stop = plan.stop_of(digest) or HeldBytes(digest)
     if unpacked in UBIQUITOUS or type(stop) is not HeldBytes:

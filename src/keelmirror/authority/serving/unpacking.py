@@ -1,6 +1,6 @@
 """The leader's record of each layer's unpacked digest, by which a stop reaches other compressions.
 
-A write is saved together with those that are quick. The others follow in the background, and so
+A write is saved together with those of its small blobs. The others follow in the background, and so
 does whatever entered without one. See journal/unpacked-digests.md.
 """
 
@@ -32,7 +32,7 @@ from keelmirror.wire.frames import INLINE_LIMIT
 log = logging.getLogger(__name__)
 
 LOOK_SECONDS = 0.25
-WAIT_SECONDS = 1  # of one write. A runtime gives up on a push that has no answer in 30 s
+WAIT_SECONDS = 1  # of one write for its small blobs, which may be decompression bombs
 PASS_SECONDS = 3600  # between looks at all layers, for those that could not be read
 SAVE_SECONDS = 1  # of background work in one version
 THREADS, MAX_OPEN = 2, 256
@@ -93,7 +93,7 @@ class Unpacker:
         return not (digest in self._too_slow or self._view().setting(copies.UNPACKED, digest.hex()))
 
     async def with_digests(self, sequencer: Sequencer, steps: Sequence[Step]) -> Sequence[Step]:
-        """For a write whose bytes have arrived. A pull waits for no large layer of an upstream."""
+        """For a write whose bytes have arrived. Pushed layers, which no upstream has, go first."""
         adds = (it for it in steps if type(it) is Add and images.is_part(it.entry))
         new = {it.entry.blob: it for it in adds if not it.unpacked and self._lacks(it.entry.digest)}
         if not new:
@@ -102,8 +102,8 @@ class Unpacker:
         later.update(await self._origin.not_on_disk([*new]))
         self._admitted |= dict.fromkeys(later)
         started = {it.digest: self.start(it) for it in new if it not in later}
-        if started:
-            await asyncio.wait(started.values(), timeout=WAIT_SECONDS)
+        if small := [started[it.digest] for it in new.keys() - later if it.size <= INLINE_LIMIT]:
+            await asyncio.wait(small, timeout=WAIT_SECONDS)
         for layer, work in started.items():
             if not work.done():
                 self.finish(sequencer, work, partial(_recording, layer))

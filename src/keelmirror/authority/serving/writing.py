@@ -169,11 +169,7 @@ def _dated(op: writes.AnyOp, sent_at: int) -> writes.AnyOp:
 
 
 def _reaching(step: StopStep, unpacked: bytes) -> Edit:
-    def reach(plan: DeltaPlan) -> None:
-        copies.record(plan, step.target.digest or b"", unpacked)
-        copies.stop_other_compressions(plan, step, unpacked, was_stopped=False)
-
-    return Edit(reach)
+    return Edit(lambda it: copies.stop_other_compressions(it, step, unpacked, was_stopped=False))
 
 
 def _has_blobs(step: Step) -> TypeGuard[Add | DescribeStep]:
