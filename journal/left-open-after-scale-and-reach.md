@@ -4,7 +4,8 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 
 ## Stops
 
-- The five serious issues about images, copies and streamed downloads each have a part that is only not built. Their files in [open](open/) say which.
+- The serious issues about copies of packages and streamed downloads each have a part that is only not built, and so has `image-local-copy-starts`. Their files in [open](open/) say which.
+- The wrappers of gVisor's and Kata's shims, and image volumes, are [tested only with stand-ins](copying-from-stopped-images.md#shims-and-image-volumes).
 
 ## Speed that was lost, or is not shown
 
