@@ -108,6 +108,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [what-the-leader-checks](what-the-leader-checks.md): The leader's checks, such as that a job's rule names its owner.
 - [reading-with-an-identity](reading-with-an-identity.md): Mirrors verify a job's identity themselves.
 - [whose-word-admits-a-caller](whose-word-admits-a-caller.md): Who may admit a caller that verifies no beat.
+- [restricted-names](restricted-names.md): Who may read which names, and a publisher's own hold.
 
 ## Incident tools and the gateway
 

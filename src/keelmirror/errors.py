@@ -5,6 +5,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 TOO_OLD = "runs a release before 0.5.0, which cannot work with this one: upgrade through 0.5.0"
+RESTRICTED = "restricted: this token may not read it"
 
 
 class KeelError(Exception):
@@ -25,6 +26,11 @@ class Rejected(KeelError):
 
 class Forbidden(Rejected):
     """It did so because of the token: unknown, or not for this write."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message)
+        if RESTRICTED in message:
+            self.exit_code = int(Cause.REVOKED)
 
 
 class UnknownFate(KeelError):

@@ -52,12 +52,14 @@ from keelmirror.node.membership import MEMBERSHIP
 from keelmirror.node.monitor import Monitor
 from keelmirror.node.process import collect_by_the_clock
 from keelmirror.node.replicas import serve_replicas
+from keelmirror.node.restrictions import require_prefix, require_readable
 from keelmirror.node.server import (
     GRANT,
     Handler,
     Server,
     mirrors_of,
     read_message,
+    read_targets,
     reply,
     require_pruning,
 )
@@ -388,7 +390,11 @@ class Authority:
             await read_message(request, Choose, MAX_QUESTION),
             self.catalog_writer.catalog.folder,
         )
-        return await stream_from(request, "keelmirror.authority.serving.choosing", ask, folder)
+        view, grant = self.catalog_writer.view(), request[GRANT]
+        require_readable(view, grant, read_targets(ask.targets) if view.restrictions else ())
+        question = ask, require_prefix(view, grant, ask.prefix)
+        del view  # a slow reader must not keep a version of the catalog open
+        return await stream_from(request, "keelmirror.authority.serving.choosing", question, folder)
 
     async def _leader(self, request: web.Request) -> web.Response:
         return reply(self._sequencer().lead())

@@ -6,6 +6,7 @@ from keelmirror.authority.rules import migration
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.node.bundled import as_installed
 from keelmirror.node.guarded_blobs import GuardedBlobStore
+from keelmirror.node.restrictions import view_for
 from keelmirror.node.series import project_leaves
 from keelmirror.node.server import GRANT, read_message, read_targets, reply
 from keelmirror.node.stops import read_stops
@@ -20,6 +21,7 @@ async def serve_stops(guarded: GuardedBlobStore, request: web.Request) -> web.Re
     target = read_targets([ask.target])[0] if ask.target else None
     if migration.blocks_writes(Overlay(view := guarded.signed_catalog.view())):
         raise web.HTTPServiceUnavailable(text="the catalog's holds are still being migrated")
+    view = view_for(view, request[GRANT], filter(None, [target]))
     page = await read_stops(view, target, ask.start)
     if target and page.summary and page.summary.state is State.ALLOWED:
         page.summary = await as_installed(view, guarded.store, target)

@@ -9,7 +9,9 @@ from typing import Any, NamedTuple
 
 import lmdb
 
+from keelmirror.config import CLUSTER_SETTINGS
 from keelmirror.errors import BadAnswer, Damaged
+from keelmirror.trust.restrictions import RESTRICTED_SETTING
 from keelmirror.verify.leaves import (
     KEY_BYTES,
     TOMBSTONES,
@@ -19,16 +21,19 @@ from keelmirror.verify.leaves import (
     HeldBytes,
     Project,
     Release,
+    Setting,
     State,
     Tombstone,
     decode_leaves,
     encode_value,
 )
+from keelmirror.verify.records import EVERY_FILE
 
 ROW_FORMAT = 5  # the layout of the tables, which format 6 has not changed
 DIGEST_HINT = 8  # how much of a digest the index keeps; the entry confirms the rest
 INDEX_ROW = DIGEST_HINT + KEY_BYTES
 SUM_BYTES = 2  # rows of the index that start with the same such bytes share a checksum
+RESTRICTIONS = CLUSTER_SETTINGS, RESTRICTED_SETTING
 Row = tuple[bytes, bytes]
 _EVENT_TAG = AuditEvent.__struct_config__.tag
 _HOLDERS = Entry, Release, Project, HeldBytes
@@ -183,6 +188,8 @@ class Derived:
                 self.names.append(f"{leaf.ecosystem}/{leaf.project}".encode()[:500])
                 if leaf.document:
                     self.digests.append(leaf.document.digest[:DIGEST_HINT] + key)
+            elif type(leaf) is Setting and (leaf.group, leaf.name) == RESTRICTIONS:
+                self.stopped.append(EVERY_FILE)  # so that no verdict outlasts a right
             elif isinstance(leaf, AuditEvent):
                 row = b"\0" + version_key(leaf.version % 2**64) + (leaf.number % 2**32).to_bytes(4)
                 self.acts += [row + key, leaf.action.encode()[:100] + row + key]

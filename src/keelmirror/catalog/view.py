@@ -2,6 +2,8 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
+from functools import cached_property
+from hashlib import sha256
 from heapq import merge
 from itertools import chain, compress, count, groupby, takewhile
 from struct import unpack
@@ -12,9 +14,11 @@ import msgspec
 from keelmirror.catalog import top, trie
 from keelmirror.catalog.backlog import Backlog, split
 from keelmirror.catalog.buckets import PendingTrie, hash_of
+from keelmirror.catalog.placeholders import PLACEHOLDER, placeholder_key
 from keelmirror.catalog.tables import (
     DIGEST_HINT,
     INDEX_ROW,
+    RESTRICTIONS,
     SUM_BYTES,
     Row,
     Tables,
@@ -24,12 +28,16 @@ from keelmirror.catalog.tables import (
     node_reader,
     version_key,
 )
+from keelmirror.config import CLUSTER_SETTINGS
 from keelmirror.disk import format_of, unseal
 from keelmirror.errors import BadAnswer, Damaged
+from keelmirror.trust.policy import SIGN_IN_SETTING
+from keelmirror.trust.restrictions import Restrictions, read_restrictions
 from keelmirror.verify import merkle
 from keelmirror.verify.leaves import (
     FORMAT,
     KEY_BYTES,
+    PROJECT_BYTES,
     RELEASE_BYTES,
     TOMBSTONES,
     Entry,
@@ -202,6 +210,22 @@ class View:
     def format(self) -> int:
         return int(self.setting(*FORMAT_SETTING) or 1)
 
+    @cached_property
+    def restrictions(self) -> Restrictions:
+        return read_restrictions(self.setting(*RESTRICTIONS))
+
+    @cached_property
+    def access_hash(self) -> bytes:
+        """For beats. While it is the same, so is what each valid token may read."""
+        if not self.restrictions:
+            return b""
+        rules = self.restrictions, self.setting(CLUSTER_SETTINGS, SIGN_IN_SETTING)
+        return sha256(msgspec.msgpack.encode(rules)).digest()[:16]
+
+    def shows(self, subject: bytes | str) -> bool:
+        """Whether its reader may see a key or a name from the audit log."""
+        return True
+
     def __len__(self) -> int:
         return int(self._txn.stat(self._tables.leaves)["entries"])
 
@@ -335,6 +359,9 @@ class View:
             rows = ((key[len(prefix) :], value) for key, value in self.stored_rows(prefix))
         else:
             key = subtree[merkle.KEY]
+            is_neighbour = not key.startswith(prefix[:PROJECT_BYTES])
+            if is_neighbour and PLACEHOLDER in self.at(other := placeholder_key(key)):
+                bits, siblings, _ = self._walk(key := other)
             value = checked(key, self._txn.get(key, b"", self._tables.leaves))
             rows = [(key.removeprefix(prefix), value)]
         pending = self.pending(prefix[:2])

@@ -50,6 +50,7 @@ COMMANDS = {
         "deploy": ("deploy:deploy", "Write each machine's files from a topology"),
         "admin": ("admin:admin", "Rotate keys, and add, remove or replace nodes"),
         "token": ("token:token", "Issue, list and withdraw tokens"),
+        "restrict": ("restrict:restrict", "Let only chosen tokens read some names"),
         "webhook": ("webhook:webhook", "Have revocations, holds and alarms posted to a URL"),
         "authority": ("node:authority", "Run one replica in the foreground"),
         "mirror": ("node:mirror", "Run one mirror in the foreground"),

@@ -8,6 +8,7 @@ import click
 from msgspec.structs import replace
 from yarl import URL
 
+from keelmirror.cli.listing import name_prefix
 from keelmirror.cli.options import FILE, dir_option, timeout_option
 from keelmirror.cli.report import count, say
 from keelmirror.cluster.operations import operating
@@ -111,10 +112,17 @@ def _checked(policy: SignInPolicy) -> SignInPolicy:
     if people := policy.people:
         if "openid" not in people.scope.split():
             raise KeelError("`scope` must include openid")
-        groups = {name: replace(it, names=_normal(it.names)) for name, it in people.groups.items()}
+        groups = {
+            name: replace(it, names=_normal(it.names), read=_starts(it.read))
+            for name, it in people.groups.items()
+        }
         people = replace(people, groups=groups)
-    jobs = tuple(replace(it, names=_normal(it.names)) for it in policy.jobs)
+    jobs = tuple(replace(it, names=_normal(it.names), read=_starts(it.read)) for it in policy.jobs)
     return replace(policy, people=people, jobs=jobs)
+
+
+def _starts(prefixes: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(map(name_prefix, prefixes))
 
 
 def _normal(names: tuple[str, ...]) -> tuple[str, ...]:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import click
 
+from keelmirror.cli.listing import name_prefix
 from keelmirror.cli.options import FILE, Seconds, dir_option, json_option, timeout_option, was_given
 from keelmirror.cli.report import count, finish, note, say, table
 from keelmirror.cli.stop import confirm
@@ -36,7 +37,7 @@ def token() -> None:
     """
 
 
-def _admin_config(folder: Path) -> ClientConfig | None:
+def admin_config(folder: Path) -> ClientConfig | None:
     """None if the folder is meant."""
     if was_given("folder") or Deployment.exists(folder) or not config_path().exists():
         return None
@@ -60,6 +61,13 @@ def _admin_config(folder: Path) -> ClientConfig | None:
     multiple=True,
     help="What it may publish, delete and stop: pypi/acme-, npm/@acme/.",
 )
+@click.option(
+    "--read",
+    "reads",
+    metavar="PREFIX",
+    multiple=True,
+    help="Restricted names that it may read: see `keel restrict`.",
+)
 @click.option("--for", "seconds", type=Seconds(1, 1e9), help="Let it expire after so many seconds.")
 @click.option("--out", type=FILE, required=True, help="A new configuration file, to hold it.")
 @dir_option
@@ -68,6 +76,7 @@ def issue(
     name: str,
     scopes: Sequence[Scope],
     prefixes: Sequence[str],
+    reads: Sequence[str],
     seconds: float | None,
     out: Path,
     folder: Path,
@@ -86,13 +95,16 @@ def issue(
     granted: tuple[Scope, ...] = ("read", *sorted(set(scopes) - {"read"}))
     ends = math.ceil(time.time() + seconds) if seconds else 0
     starts = tuple(normal_prefix(it.strip().removesuffix("*")) for it in prefixes)
-    grant = Grant(name, granted, starts or ("",), expires=ends)
-    if admin := _admin_config(folder):
+    opened = tuple(sorted({*map(name_prefix, reads)}))
+    grant = Grant(name, granted, starts or ("",), expires=ends, reads=opened)
+    if admin := admin_config(folder):
         Tokens(admin, timeout).issue_token(grant, out)
     else:
         with operating(folder, None, timeout) as operator:
             operator.issue_token(grant, out)
-    rights = ", ".join(granted) + (f", until {utc(ends)}" if ends else "")
+    rights = ", ".join([*granted, *(f"read below {it}" for it in opened)]) + (
+        f", until {utc(ends)}" if ends else ""
+    )
     say(f"The token {name} may {rights}. Its holder sets KEEL_CONFIG to {out}.")
 
 
@@ -107,7 +119,7 @@ def withdraw(name: str, yes: bool, folder: Path, timeout: float) -> None:
     Those of client, admin and intake are replaced in their files. A NAME such as
     person:ana@example.com ends what `keel login` gave that person.
     """
-    admin = _admin_config(folder)
+    admin = admin_config(folder)
     known = Tokens(admin, timeout).grants() if admin else Deployment(folder).record.grants
     is_known = any(it.name == name and it.scopes for it in known.values())
     on_terminal = sys.stdin and sys.stdin.isatty()  # the authority may know more names
@@ -150,7 +162,7 @@ def _told(name: str, use: TokenUse) -> str:
 def list_tokens(folder: Path, as_json: bool) -> None:
     """Show the tokens in force."""
     doubts = []
-    if admin := _admin_config(folder):
+    if admin := admin_config(folder):
         grants = Tokens(admin, LIST_SECONDS).grants()
     else:
         record = (deployment := Deployment(folder)).record
@@ -165,12 +177,18 @@ def list_tokens(folder: Path, as_json: bool) -> None:
             doubts.append("a change is unfinished: `keel admin resume` ends it")
     live = in_force(grants.values())
     rows = [
-        [it.name, ",".join(it.scopes), ",".join(it.prefixes), utc(it.expires) if it.expires else ""]
+        [
+            it.name,
+            ",".join([*it.scopes, *(f"read:{each}" for each in it.reads)]),
+            ",".join(it.prefixes),
+            utc(it.expires) if it.expires else "",
+        ]
         for it in live
     ]
     tokens = [
         {"name": it.name, "scopes": it.scopes, "prefixes": [*filter(None, it.prefixes)]}
         | {"expires": it.expires or None}
+        | ({"reads": it.reads} if it.reads else {})
         for it in live
     ]
     lines = table([["NAME", "SCOPES", "PREFIXES", "EXPIRES" * any(it[3] for it in rows)], *rows])

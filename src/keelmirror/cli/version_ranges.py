@@ -6,6 +6,7 @@ from pathlib import Path
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.cli.report import count, note
 from keelmirror.client.client import Client
+from keelmirror.client.freshness.refusals import is_restricted, restricted
 from keelmirror.client.upstream import REVALIDATED_AT_ONCE
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.ranges import read_range
@@ -46,6 +47,11 @@ def with_versions(
         kind, name = ecosystem(span.ecosystem), f"{span.whole} {span.version}"
         test, own = read_range(kind, span.version or ""), leaves[span.whole]
         assert test  # it has been read before
+        if is_restricted(own):
+            meant[span] = []
+            unsure.append(restricted(span.whole)._replace(package=name))
+            lines.append(f"{name} is restricted, so its versions are not known")
+            continue
         listed = {it.version for it in own if isinstance(it, Entry | Release)}
         within = sorted(filter(test, listed), key=lambda it: (kind.version_order(it), it))
         meant[span] = [Target(span.ecosystem, span.project, it) for it in within]

@@ -571,7 +571,8 @@ class Client:
             # Absence and holds do not roll forward, and the head may have moved since their proof.
             findings, prefixes = lookup.evidence.findings, lookup.prefixes
             passing = [no for no in refusals if no.state in ("unlisted", "held")]
-            proved = [findings[prefixes[no.position]].version for no in passing]
+            keys = (prefixes[no.position] for no in passing)  # a restricted name has no proof
+            proved = [findings[key].version for key in keys if key in findings]
             if any(no.state == "revoked" for no in refusals):  # not before that was proved
                 proved = [max(it.version for it in findings.values())] if passing else []
             raise Refused(refusals, min([decision.head.version, *proved]))

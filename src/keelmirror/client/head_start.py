@@ -26,7 +26,10 @@ class HeadStart:
 
         async def fetch() -> None:
             with suppress(KeelError):  # that call tries again, and then hears of it
-                await fetcher.prove(prefixes, fetcher.begin(), self.patience, self.downloads)
+                (
+                    evidence := fetcher.begin()
+                ).access = b""  # it leaves restricted names to that call
+                await fetcher.prove(prefixes, evidence, self.patience, self.downloads)
 
         self.task = asyncio.create_task(fetch())
 

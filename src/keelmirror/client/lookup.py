@@ -8,6 +8,7 @@ from typing import NamedTuple
 from keelmirror.client.freshness import installs
 from keelmirror.client.freshness.link import BRIEFLY, CATCH_UP, RECENT_MS, Link
 from keelmirror.client.freshness.refusals import (
+    as_held,
     behind,
     catching_up,
     half_published,
@@ -21,6 +22,7 @@ from keelmirror.client.transfer.downloads import Downloads
 from keelmirror.client.transfer.fetcher import Fetcher
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.trust.restrictions import name_of
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf, State
 from keelmirror.verify.verdict import Verdict, as_installed, unfinished_releases
@@ -64,6 +66,7 @@ class Lookup:
         self.installed = False  # it is about copies that are here already: see `as_installed`
         self.deadline = 0.0  # of the waits for beats, if the last wait was in vain
         self._wider: dict[int, list[bytes]] = {}  # by position: the further keys that it needs
+        self._closed = set[int]()  # the positions whose names this token may not read
         self._current = True
         # Its caller acts only on stops. What is unlisted is then as common as what is allowed, and
         # like that it goes by any fresh beat.
@@ -79,6 +82,8 @@ class Lookup:
         return self._all_or_nothing and self._has(State.REVOKED)
 
     def leaves(self, position: int) -> list[Leaf]:
+        if position in self._closed:
+            return [as_held(self.targets[position])]
         if position not in self._wider:
             return [*self.evidence.findings[self.prefixes[position]].leaves]
         leaves = self.evidence.leaves
@@ -90,12 +95,36 @@ class Lookup:
         self._wider |= {at: keys for at in positions if (keys := self.targets[at].wider_keys)}
 
     async def prove(self) -> None:
+        """An answer may bring the news that the rules for who may read have changed."""
+        while await self._find_closed():
+            await self._prove_open()
+            if not self.evidence.has_old_access:
+                return
+        self.verdicts = [None] * len(self.targets)
+
+    def _names(self) -> list[str]:
+        return [name_of(it) for it in self.targets] if self._link.rights.rules else []
+
+    async def _find_closed(self) -> bool:
+        """False if no mirror says what the token may read."""
+        rights, names = self._link.rights, self._names()
+        self.evidence.access = rights.rules
+        if (access := await rights.access(names)) is None:
+            self.patience.give_up(rights.trouble)
+            return False
+        self._closed = {at for at, name in enumerate(names) if not access.may_read(name)}
+        return True
+
+    async def _prove_open(self) -> None:
         """Only what has no file of its own needs more than its own leaves for a verdict."""
+        prefixes = self.prefixes
+        if self._closed:
+            prefixes = [it for at, it in enumerate(prefixes) if at not in self._closed]
         if self.downloads:
             self.downloads.doomed = False
-            await self._fetcher.prove(self.prefixes, self.evidence, self.patience, self.downloads)
-        guessed = self._likely_wider_keys()
-        await self._prove_wider(() if self.downloads else [*self.prefixes, *guessed])
+            await self._fetcher.prove(prefixes, self.evidence, self.patience, self.downloads)
+        guessed = set() if self._closed else self._likely_wider_keys()
+        await self._prove_wider(() if self.downloads else [*prefixes, *guessed])
         self.verdicts = [self._verdict(at) for at in range(len(self.targets))]
         known = len(self._wider)
         self.widen([at for at, it in enumerate(self.verdicts) if it and it.state is State.UNLISTED])
@@ -115,7 +144,8 @@ class Lookup:
         return {key for it in unknown for key in it.wider_keys}
 
     async def _prove_wider(self, beside: Sequence[bytes] = ()) -> None:
-        if keys := [*beside, *(key for each in self._wider.values() for key in each)]:
+        wider = (each for at, each in self._wider.items() if at not in self._closed)
+        if keys := [*beside, *(key for each in wider for key in each)]:
             await self._fetcher.prove(keys, self.evidence, self.patience)
 
     def _verdict(self, position: int) -> Verdict | None:
@@ -154,7 +184,7 @@ class Lookup:
             current = await self._link.catch_up(self.started, seconds, insist=absent, again=absent)
             self._current = current or not insist
         self.evidence.require_head()
-        if not self.evidence.stands():
+        if self.evidence.has_old_access or not self.evidence.stands():
             await self.prove()
 
     async def decide(self, *, strict: bool = False) -> Decision:
@@ -197,6 +227,9 @@ class Lookup:
         facts, evidence = self._link.facts, self.evidence
         if self._wider or not evidence.use_facts or (self.downloads and not self.downloads.caches):
             return None
+        access = self._link.rights.at_hand(names := self._names())
+        if access is None or not all(map(access.may_read, names)):
+            return None
         findings, verdicts = {}, []
         for target, prefix in zip(self.targets, self.prefixes, strict=True):
             if not ((found := facts.get(prefix)) and evidence.usable(found)):
@@ -209,6 +242,7 @@ class Lookup:
         if self.downloads and not self.downloads.has_at_hand([it for each in files for it in each]):
             return None
         evidence.findings |= findings
+        evidence.access, self._closed = self._link.rights.rules, set()
         self.verdicts = [*verdicts]
         return Decision(head, files, []) if evidence.permits_release(head) else None
 

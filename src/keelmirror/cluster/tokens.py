@@ -1,4 +1,4 @@
-"""Issuing and withdrawing tokens with an admin's configuration alone, and no deployment folder."""
+"""Changing tokens and their rights with only an admin's configuration, and no deployment folder."""
 
 import asyncio
 import time
@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from keelmirror.client.writer import Writer
 from keelmirror.cluster.deployment import write_config
-from keelmirror.config import ClientConfig
+from keelmirror.cluster.resending import dated
+from keelmirror.config import CLUSTER_SETTINGS, ClientConfig
 from keelmirror.errors import KeelError, Rejected
 from keelmirror.trust.policy import LOGIN_KINDS
+from keelmirror.trust.restrictions import RESTRICTED_SETTING, Restrictions, read_restrictions
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
-from keelmirror.wire.writes import ALL_TOKENS, Outcome, Set, SignOut
+from keelmirror.wire.writes import ALL_TOKENS, SETTINGS, Outcome, Set, SignOut
 
 _IN_FOLDER = "client", "admin"  # as are the nodes' tokens
 
@@ -48,13 +50,24 @@ class Tokens:
 
     def grants(self) -> dict[str, Grant]:
         """The leader's, by token id. Withdrawn ones have no scopes."""
+        saved = self._settings(ALL_TOKENS)
+        return {it: msgspec.json.decode(text, type=Grant) for it, text in saved.items()}
 
+    def restrictions(self) -> Restrictions:
+        return read_restrictions(self._settings(SETTINGS).get(RESTRICTED_SETTING))
+
+    def set_restrictions(self, restrictions: Restrictions) -> None:
+        """Dated, so that `keel admin resend` does not undo it."""
+        saved = [Set(CLUSTER_SETTINGS, *it) for it in self._settings(SETTINGS).items()]
+        op = Set(CLUSTER_SETTINGS, RESTRICTED_SETTING, msgspec.json.encode(restrictions))
+        send(self._admin, dated([op], saved), self._timeout)
+
+    def _settings(self, path: str) -> dict[str, bytes]:
         async def ask() -> dict[str, bytes]:
             async with Writer(self._admin, self._timeout) as writer:
-                return await writer.ask_leader(ALL_TOKENS, dict[str, bytes])
+                return await writer.ask_leader(path, dict[str, bytes])
 
-        saved = asyncio.run(ask())
-        return {it: msgspec.json.decode(text, type=Grant) for it, text in saved.items()}
+        return asyncio.run(ask())
 
     def issue_token(self, grant: Grant, out: Path) -> None:
         """The holder's file comes first, so that no token is in force that nobody has."""

@@ -6,7 +6,7 @@ Only replicas serve it: its script sees the token that is typed in, and mirrors 
 import asyncio
 import re
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from functools import partial
 from typing import Any, TypeVar
 
@@ -28,8 +28,9 @@ from keelmirror.incident.who import find_fetchers
 from keelmirror.node.bundled import as_installed, stopped_copies
 from keelmirror.node.health import LATE_PERIODS
 from keelmirror.node.monitor import SILENT_SECONDS, Monitor
+from keelmirror.node.restrictions import access_of, redacted, view_for
 from keelmirror.node.series import and_builds
-from keelmirror.node.server import Server
+from keelmirror.node.server import GRANT, Server
 from keelmirror.node.stop_log import newest_stop
 from keelmirror.trust.tokens import Scope
 from keelmirror.verify.beats import lifetime_ms, period
@@ -87,6 +88,7 @@ class Dashboard:
     async def _nodes(self, request: web.Request) -> Fields:
         health = await self._monitor.health()
         config, view = self._signed_catalog.config, self._signed_catalog.view()
+        warnings = redacted(access_of(view, request[GRANT]), health.warnings)
         return {
             "replica": config.name,
             "now": time.time(),
@@ -95,10 +97,18 @@ class Dashboard:
             "late": LATE_PERIODS * period(config.max_age),
             "version": view.version,
             "newest_stop": newest_stop(view).hex(),
-            "health": health,
+            "health": msgspec.structs.replace(health, warnings=warnings),
             "versions": self._monitor.versions(),
             "viewer": session.signed_in(request),
         }
+
+    def _view(self, request: web.Request, *targets: Target) -> View:
+        """Without what the viewer may not read."""
+        return view_for(self._signed_catalog.view(), request[GRANT], targets)
+
+    def _for_viewer(self, request: web.Request, key: Hashable) -> Hashable:
+        """Answers are shared only between viewers who may read the same."""
+        return key, access_of(self._signed_catalog.view(), request[GRANT])
 
     async def _events(
         self,
@@ -107,9 +117,9 @@ class Dashboard:
         asked: tuple[Target, ...] | bytes,
     ) -> Fields:
         """A reading of the audit log. Who acted is only for those who may audit."""
-        view = self._signed_catalog.view()
+        view = self._view(request)
         answer: Any = await self._reads.get(
-            (read, asked), newest_stop(view), lambda: read(view, asked)
+            self._for_viewer(request, (read, asked)), newest_stop(view), lambda: read(view, asked)
         )
         hidden = {} if session.may(request, "audit") else {"who": ""}
         return {**answer, "events": [event | hidden for event in answer["events"]]}
@@ -122,19 +132,22 @@ class Dashboard:
 
     async def _history(self, request: web.Request) -> Fields:
         """Also of the stopped packages that it bundles, which a mirror needs to refuse it."""
-        view = self._signed_catalog.view()
-        parts = await and_builds(view, _target(request))
+        view = self._view(request, target := _target(request))
+        parts = await and_builds(view, target)
         copies = [copy async for _, copy, _ in stopped_copies(view, self._store, parts)]
         return await self._events(request, recent.history, tuple(dict.fromkeys(parts + copies)))
 
     async def _search(self, request: web.Request) -> Fields:
         text = request.query.get("q", "")[:MAX_QUERY]
-        return await search(self._signed_catalog.view(), self._store, text)
+        access = access_of(view := self._signed_catalog.view(), request[GRANT])
+        return await search(view, self._store, text, access)
 
     async def _project(self, request: web.Request) -> Fields:
-        view, target = self._signed_catalog.view(), _target(request)
+        view = self._view(request, target := _target(request))
         return await self._reads.get(
-            target, view.record, lambda: packages.describe_package(view, self._store, target)
+            self._for_viewer(request, target),
+            view.record,
+            lambda: packages.describe_package(view, self._store, target),
         )
 
     async def _who(self, request: web.Request) -> Fields:
@@ -169,7 +182,7 @@ class Dashboard:
             nodes = () if patient else (await self._monitor.health("mirror")).nodes
             return {node.url: node.error for node in nodes if node.error}
 
-        parts, left_out = await and_builds(self._signed_catalog.view(), target), await silent()
+        parts, left_out = await and_builds(self._view(request, target), target), await silent()
         while True:
             asking = asyncio.create_task(find(config, parts, 0, WHO_SECONDS, left_out))
             try:
@@ -184,9 +197,11 @@ class Dashboard:
 
     async def _review(self, request: web.Request) -> Fields:
         session.require(request, "revoke", "audit")
-        view = self._signed_catalog.view()
+        view = self._view(request)
         stamp = newest_stop(view), time.monotonic() // REVIEW_SECONDS
-        return await self._reads.get("review", stamp, lambda: packages.awaiting_review(view))
+        return await self._reads.get(
+            self._for_viewer(request, "review"), stamp, lambda: packages.awaiting_review(view)
+        )
 
     async def _alerts(self, request: web.Request) -> Fields:
         config = session.config_of(request, self._signed_catalog)

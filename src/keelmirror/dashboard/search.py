@@ -20,8 +20,10 @@ from keelmirror.ecosystems import ECOSYSTEMS, Ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError
 from keelmirror.node.bundled import as_installed
+from keelmirror.node.restrictions import limited, may_ask
 from keelmirror.node.spellings import other_spellings
 from keelmirror.node.time_slices import TimeSlicer
+from keelmirror.trust.restrictions import UNRESTRICTED, ReadAccess
 from keelmirror.verify.leaves import Entry, Project, own_key
 
 MAX_RESULTS = 20
@@ -48,8 +50,11 @@ class _Reading(NamedTuple):
     version: str = ""
 
 
-async def search(view: View, store: BlobStore, text: str) -> dict[str, object]:
+async def search(
+    whole: View, store: BlobStore, text: str, access: ReadAccess = UNRESTRICTED
+) -> dict[str, object]:
     """What the text names exactly, then names that start with it, then those that contain it."""
+    view = limited(whole, access)
     text = subject_of(text.encode(errors="replace").decode().strip())
     found = await find_targets(view, text.strip("\"'`"))
     for meaning in () if found else other_meanings(unquote(text)):
@@ -57,9 +62,13 @@ async def search(view: View, store: BlobStore, text: str) -> dict[str, object]:
             break
     results = [
         {"target": str(target), "state": (await as_installed(view, store, target)).text}
+        if may_ask(whole, access, target)
+        else {"target": str(target), "state": "restricted"}
         for target in found[:MAX_RESULTS]
     ]
-    return {"results": results, "more": len(found) > MAX_RESULTS}
+    return {"results": results, "more": len(found) > MAX_RESULTS} | (
+        {"limited": True} if access.is_limited else {}
+    )
 
 
 async def find_targets(view: View, typed: str) -> list[Target]:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from aiohttp import web
 
+from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.verify.beats import Statement
 
 MAX_BYTES = 64 << 20
@@ -28,11 +29,12 @@ class _Kept(NamedTuple):
     cost: int
 
 
-def key_of(request: web.Request) -> Key:
+def key_of(request: web.Request, access: ReadAccess) -> Key:
     """All that a route may go by. Tools put details of their machine after their own name."""
     headers = request.headers
     tool = headers.get("User-Agent", "").partition(" ")[0]
-    return request.method, request.raw_path, tool, *[headers.get(name, "") for name in _VARY]
+    varied = [headers.get(name, "") for name in _VARY]
+    return request.method, request.raw_path, tool, *varied, *access.rights
 
 
 class ResponseCache:

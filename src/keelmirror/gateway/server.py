@@ -10,10 +10,12 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from keelmirror.agent.proxy import routing
+from keelmirror.agent.registry.remote import RemoteCaller
 from keelmirror.agent.registry.requests import (
     FINAL_CHECK,
     PROXIED,
     REMOTE,
+    REMOTE_CALLER,
     SERVICE,
     token_of,
     unauthorized,
@@ -76,14 +78,16 @@ def application(
         install = installs.moment()  # nothing shows where a caller's begins, so each request is one
         head, request[_READER] = await admitted(token)
         (connection := connection_of(request)).serving()
-        response: web.StreamResponse | None = cache.get(key := key_of(request), head)
+        caller = request[REMOTE_CALLER] = RemoteCaller(token, request[_READER].rights)
+        key = key_of(request, await caller.access())
+        response: web.StreamResponse | None = cache.get(key, head)
         monitoring.REPEATED.inc(response is not None)
         while True:
             if response is None or not client.is_fresh(head):
                 with (
                     installs.part_of(install),
                     connection.waiting(),
-                    tokens.open.answering(token, request),
+                    tokens.open.answering(caller, request),
                 ):
                     response = await routing.answer(request, own=True)
                 cache.put(key, head, response)

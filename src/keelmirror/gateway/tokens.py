@@ -6,9 +6,11 @@ from collections import OrderedDict
 from contextlib import nullcontext
 from typing import NamedTuple
 
+from keelmirror.agent.registry.remote import RemoteCaller
 from keelmirror.agent.registry.requests import unauthorized
 from keelmirror.client.client import Client
 from keelmirror.client.freshness.link import Until
+from keelmirror.client.freshness.rights import Rights
 from keelmirror.client.selection.jobs import Attempt
 from keelmirror.config import CLUSTER_SETTINGS
 from keelmirror.errors import KeelError
@@ -33,11 +35,12 @@ class Reader(NamedTuple):
     name: str
     record: bytes  # of the catalog's version when mirrors were asked
     asked: float
+    rights: Rights
 
 
 class Tokens:
     def __init__(self, client: Client) -> None:
-        self._client, self.open = client, OpenAnswers[str]()
+        self._client, self.open = client, OpenAnswers[RemoteCaller]()
         self._audiences: tuple[str, ...] = ()
         self._audiences_record, self._proving = b"", asyncio.Lock()
         self._known: OrderedDict[str, Reader] = OrderedDict()
@@ -45,26 +48,30 @@ class Tokens:
         self._strangers = asyncio.Semaphore(STRANGERS_AT_ONCE)
 
     async def keep_judging(self, max_age: float) -> None:
-        """Cut the open answers of tokens that have ended, or that nobody vouches for any more."""
+        """Cut the open answers of tokens that have ended, that nobody vouches for any more, or
+        that have lost the right to what they are being sent.
+        """
 
-        async def judge(token: str, head: Statement) -> None:
+        async def judge(caller: RemoteCaller, head: Statement) -> None:
             try:
-                await self.reader(token, head)
+                await self.reader(caller.token, head)
+                if await caller.has_lost_right():
+                    self.open.cut(caller)
             except Problem:
-                known = self._known.get(token)  # a refusal has removed it
+                known = self._known.get(caller.token)  # a refusal has removed it
                 if not known or time.monotonic() > known.asked + max_age:
-                    self.open.cut(token)
+                    self.open.cut(caller)
             finally:
-                judging.remove(token)
+                judging.remove(caller)
 
-        judging = set[str]()
+        judging = set[RemoteCaller]()
         async with asyncio.TaskGroup() as group:
             while True:
                 await asyncio.sleep(JUDGE_SECONDS)
-                for token in self.open.admitted():
-                    if token not in judging and (head := self._client.head):
-                        judging.add(token)
-                        group.create_task(judge(token, head))
+                for caller in self.open.admitted():
+                    if caller not in judging and (head := self._client.head):
+                        judging.add(caller)
+                        group.create_task(judge(caller, head))
 
     def was_admitted(self, token: str) -> bool:
         """Whether the mirrors' last word on it was that it may read."""
@@ -123,10 +130,11 @@ class Tokens:
         await (race := link.race(Until(is_decided, ask), lambda _: True)).run(rounds=1)
         if not (names or refusals):
             return Problem(503, f"no mirror says whether that token may read: {race.trouble()}")
-        self._known.pop(token, None)
+        known = self._known.pop(token, None)
         if not names:
             return unauthorized(refusals[0][1])
-        found = self._known[token] = Reader(shown, names[0], head.record, asked)
+        rights = known.rights if known else link.rights_of(shown)
+        found = self._known[token] = Reader(shown, names[0], head.record, asked, rights)
         if len(self._known) > REMEMBERED:
             self._known.popitem(last=False)
         return found

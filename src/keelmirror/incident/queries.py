@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import BadAnswer, Forbidden, KeelError, inert
+from keelmirror.errors import RESTRICTED, BadAnswer, Forbidden, KeelError, inert
 from keelmirror.node.health import ask_all, leader_of
 from keelmirror.trust.tokens import auditing_token, reading_token
 from keelmirror.wire import incidents
@@ -30,6 +30,11 @@ class MirrorList(NamedTuple):
     asked: tuple[Peer, ...]
     unasked: dict[Peer, str]  # each with why
     doubt: str  # why the cluster may have others still, or empty if these are all
+
+
+def forbidden(error: HttpError, otherwise: str) -> Forbidden:
+    """For a 403, which is about a restricted name or else about the token's scopes."""
+    return Forbidden(error.detail if RESTRICTED in error.detail else otherwise)
 
 
 async def current_mirrors(config: ClientConfig) -> MirrorList:
@@ -152,9 +157,8 @@ async def read_log(
                 break
     except NODE_FAILURES as error:
         if isinstance(error, HttpError) and error.status == 403:
-            raise Forbidden(
-                "`keel log` needs a token with the scope audit, as admin.toml has"
-            ) from None
+            lacks = "`keel log` needs a token with the scope audit, as admin.toml has"
+            raise forbidden(error, lacks) from None
         raise KeelError(f"cannot read the log from {status.name}: {describe(error)}") from None
     finally:
         await caller.close()

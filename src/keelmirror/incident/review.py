@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.errors import TOO_OLD, BadAnswer, Forbidden, KeelError, UnknownFate, UsageError
-from keelmirror.incident.queries import doubt_about, read_bundlers
+from keelmirror.errors import TOO_OLD, BadAnswer, KeelError, UnknownFate, UsageError
+from keelmirror.incident.queries import doubt_about, forbidden, read_bundlers
 from keelmirror.node.health import ask_all
 from keelmirror.trust.tokens import auditing_token
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
@@ -58,9 +58,8 @@ async def read_stops(config: ClientConfig, targets: Sequence[Target], timeout: f
                 return stops._replace(doubt=doubt_about(said, answers))
             except NODE_FAILURES as error:
                 if isinstance(error, HttpError) and error.status == 403:
-                    raise Forbidden(
-                        "`keel review` needs a token with the scope revoke or audit"
-                    ) from None
+                    lacks = "`keel review` needs a token with the scope revoke or audit"
+                    raise forbidden(error, lacks) from None
                 trouble = f"{peer.name}: {describe(error)}"
                 if isinstance(error, HttpError) and error.status == 404:
                     trouble = f"{peer.name} {TOO_OLD}"

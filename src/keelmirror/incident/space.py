@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from keelmirror.config import ClientConfig
 from keelmirror.errors import KeelError
-from keelmirror.incident.queries import furthest
+from keelmirror.incident.queries import forbidden, furthest
 from keelmirror.trust.tokens import reading_token
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.deleting import MAX_PART, PART, PROJECTS, Below, ProjectUsage
@@ -44,6 +44,9 @@ async def read_usage(
         ask, shape = Below(prefix), list[ProjectUsage]
         return await read_parts(caller, url, PROJECTS, ask, shape, timeout), doubt
     except NODE_FAILURES as error:
-        raise KeelError(f"{status.name} cannot list the projects: {why_not(error)}") from None
+        failure = f"{status.name} cannot list the projects: {why_not(error)}"
+        if isinstance(error, HttpError) and error.status == 403:
+            raise forbidden(error, failure) from None
+        raise KeelError(failure) from None
     finally:
         await caller.close()

@@ -8,8 +8,8 @@ from typing import Any, NamedTuple
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Forbidden, KeelError, UsageError
-from keelmirror.incident.queries import ask_who, current_mirrors, read_bundlers
+from keelmirror.errors import KeelError, UsageError
+from keelmirror.incident.queries import ask_who, current_mirrors, forbidden, read_bundlers
 from keelmirror.wire.calls import HttpError, describe
 from keelmirror.wire.incidents import Bundlers, Fetch, Fetchers, Who, utc
 from keelmirror.wire.installs import InstallMatches
@@ -72,10 +72,10 @@ def coverage_of(
     """Each mirror with its gaps, and the targets that none lists."""
     named = {_name(peer): reply for peer, reply in replies.items()}
     answers = {name: each for name, each in named.items() if not isinstance(each, Exception)}
-    if not answers and any(
-        isinstance(it, HttpError) and it.status in (401, 403) for it in named.values()
-    ):
-        raise Forbidden("`keel who` needs a valid token with the scope audit, as admin.toml has")
+    for it in () if answers else named.values():
+        if isinstance(it, HttpError) and it.status in (401, 403):
+            lacks = "`keel who` needs a valid token with the scope audit, as admin.toml has"
+            raise forbidden(it, lacks)
     lacked = [set(each.unlisted) for each in answers.values()]
     nowhere = set.intersection(*lacked) if lacked else set()
     unlisted = [it for it in map(str, given) if it in nowhere]

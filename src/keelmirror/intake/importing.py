@@ -13,6 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from keelmirror.client.client import Client
+from keelmirror.client.freshness.refusals import is_restricted, restricted
 from keelmirror.client.writer import Writer
 from keelmirror.client.writer.public_names import versions_by_project
 from keelmirror.ecosystems import WITH_INSTALLERS, ecosystem, semver
@@ -222,6 +223,8 @@ class Importer:
         if project in self._names.beside:  # upstream has the other versions, and the tags
             page = IndexPage([it for it in page.files if it.version in taken])
         (found,) = await self._client.lookup([project], from_upstream=False)
+        if is_restricted(found):  # it could not tell which tags and notices it would replace
+            raise Refused([restricted(project)])
         leaves = list(filter(project.includes, found))
         there = {it.filename: it for it in leaves if type(it) is Entry and it.state != State.SEEN}
         own = next((leaf for leaf in leaves if type(leaf) is Project), None)

@@ -47,6 +47,7 @@ from keelmirror.intake.work import ProcessPool
 from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.sync.following import Follower, outlast_damage
 from keelmirror.node.feed import serve_catalog
+from keelmirror.node.restrictions import access_of, redacted
 from keelmirror.node.server import (
     GRANT,
     Server,
@@ -319,7 +320,8 @@ class Intake:
                 raise web.HTTPForbidden(text="no replica has permitted this")
         config = self._reconciler.config
         min_ages = {it: config.min_age for it in config.ecosystems if config.min_age}
-        review = Review(self._memory.alerts, min_ages)
+        access = access_of(self._catalog_writer.view(), grant)
+        review = Review(redacted(access, self._memory.alerts), min_ages)
         if request.method == "POST":
             self._memory.dismiss()
         return reply(review)

@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.node.restrictions import view_for
 from keelmirror.node.series import and_builds, standing_for
-from keelmirror.node.server import read_message, read_targets, reply
+from keelmirror.node.server import GRANT, read_message, read_targets, reply
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import (
@@ -44,7 +45,8 @@ async def serve_log(signed_catalog: SignedCatalog, request: web.Request) -> web.
         times = zip((ask.since, ask.until), ask.ages, strict=True)
         since, until = (max(it - ahead, 1) if is_age else it for it, is_age in times)
         ask = replace(ask, since=since, until=until)
-    return reply(await read_log(signed_catalog.view(), ask))
+    view = view_for(signed_catalog.view(), request[GRANT], read_targets(ask.targets))
+    return reply(await read_log(view, ask))
 
 
 async def read_log(view: View, ask: LogAsk) -> LogPage:
@@ -123,7 +125,8 @@ def changed_by(
     """The keys and names of what an event changed, as far as it bears on some targets."""
     keys = _keys(event, prefixes)
     if not targets:
-        return [*keys, *event.subjects]
+        changed: list[bytes | str] = [*keys, *event.subjects]
+        return [*filter(view.shows, changed)] if view.restrictions else changed
     named = [leaf for name in event.subjects for leaf in _leaves_named(view, name)]
     return [
         *(key for key in keys if any(_bears_on(leaf, targets) for leaf in view.at(key)[:1])),

@@ -27,6 +27,7 @@ from keelmirror.node.long_answers import stream_from
 from keelmirror.node.open_answers import JUDGE_SECONDS, OpenAnswers
 from keelmirror.node.private_names import opened, secrets_of
 from keelmirror.node.process import run_until_signal
+from keelmirror.node.restrictions import access_of, redacted, require_prefix, with_rights
 from keelmirror.node.signed_catalog import SignedCatalog, crash_file
 from keelmirror.node.starvation import StretchingLoop
 from keelmirror.node.tls import Loop
@@ -84,7 +85,7 @@ def grant_of(signed_catalog: SignedCatalog, token: str, known_id: str = "") -> G
         return None
     if "replica" in grant.scopes and identity == shown:
         token = auditing_token(token)  # a machine that was stolen under 0.4.0 has seen the whole
-    return narrowed(grant, token)
+    return narrowed(with_rights(view, identity, grant), token)
 
 
 def _has_expired(signed_catalog: SignedCatalog, grant: Grant) -> bool:
@@ -247,7 +248,7 @@ class Server:
                 self.signed_catalog.membership.follow(self.signed_catalog.view())
                 self._identities.follow()
                 for token, grant in self._open.admitted():
-                    if self.present_grant(token) != grant:
+                    if not grant.is_kept_by(self.present_grant(token)):
                         self._open.cut((token, grant))
                         self._grants.pop(token, None)
             await asyncio.sleep(JUDGE_SECONDS)
@@ -269,7 +270,8 @@ class Server:
 
     async def _projects(self, request: web.Request) -> web.StreamResponse:
         below, folder = await read_message(request, Below), self.signed_catalog.catalog.folder
-        return await stream_from(request, "keelmirror.node.usage", below, folder)
+        access = require_prefix(self.signed_catalog.view(), request[GRANT], below.prefix)
+        return await stream_from(request, "keelmirror.node.usage", (below, access), folder)
 
     async def _unknown(self, request: web.Request) -> web.Response:
         raise web.HTTPNotFound
@@ -280,9 +282,9 @@ class Server:
         return web.Response(text="ok\n")
 
     async def _status(self, request: web.Request) -> web.Response:
-        return web.Response(
-            body=msgspec.json.encode(self.status()), content_type="application/json"
-        )
+        status, access = self.status(), access_of(self.signed_catalog.view(), request[GRANT])
+        status.warnings = redacted(access, status.warnings)
+        return web.Response(body=msgspec.json.encode(status), content_type="application/json")
 
     async def _mirrors(self, request: web.Request) -> web.Response:
         return web.Response(body=encode(mirrors_of(self.signed_catalog)))

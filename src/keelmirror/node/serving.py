@@ -21,13 +21,15 @@ from typing import Protocol
 from aiohttp import web
 
 from keelmirror.blobs.store import DiskTrouble
+from keelmirror.ecosystems.targets import Target
 from keelmirror.node import blob_integrity
 from keelmirror.node.body_writer import BodyWriter, BulkTurns, runs
 from keelmirror.node.connections import long_answer, reset
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.held_blobs import HELD, serve_held
 from keelmirror.node.metrics import DOWNLOADS, MISSED, SENT_BYTES, SERVED
-from keelmirror.node.server import Handler, Server, read_message, start_stream
+from keelmirror.node.restrictions import require_readable
+from keelmirror.node.server import GRANT, Handler, Server, read_message, start_stream
 from keelmirror.trust.tokens import Scope
 from keelmirror.verify.leaves import Blob, State
 from keelmirror.wire import frames, messages
@@ -254,6 +256,7 @@ class BlobService:
             await self._signed_catalog.briefly(VERSION_SECONDS, version=version)
         if "recheck" in query:
             await self._guarded.recheck([digest])
+        require_readable(self._signed_catalog.view(), request[GRANT], [Target(digest=digest)])
         blob = Blob(digest, self._size(digest, version))
         response, start, stop = _ranged(request, blob.size)
         if request.method == "HEAD":

@@ -65,7 +65,7 @@ def _parts(view: View, rows: Iterator[Row]) -> Iterator[StopEvent]:
             if isinstance(it, AuditEvent):
                 head = it.version, it.time, it.who, it.action, it.detail
                 parts.setdefault(head, StopEvent(at, at, *head, [])).changed += changed_by(view, it)
-        yield from parts.values()
+        yield from (it for it in parts.values() if it.changed or not view.restrictions)
 
 
 async def _joined(parts: Iterator[StopEvent]) -> AsyncIterator[StopEvent]:

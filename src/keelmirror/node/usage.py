@@ -9,6 +9,8 @@ from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.versions import ProjectVersions
 from keelmirror.node.long_answers import write_parts
+from keelmirror.node.restrictions import limited
+from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.wire.deleting import Below, ProjectUsage
 from keelmirror.wire.messages import decode
 
@@ -36,5 +38,5 @@ def usage(view: View, prefix: str) -> Iterator[ProjectUsage | None]:
 
 
 if __name__ == "__main__":
-    below = decode(sys.stdin.buffer.read(), Below)
-    write_parts(usage(Catalog(Path(sys.argv[1])).view(), below.prefix))
+    below, access = decode(sys.stdin.buffer.read(), tuple[Below, ReadAccess])
+    write_parts(usage(limited(Catalog(Path(sys.argv[1])).view(), access), below.prefix))

@@ -46,6 +46,7 @@ _SHARED_DOMAIN = re.compile(
 class GroupRights(Section, frozen=True):
     scopes: tuple[Literal["read", "audit", "publish", "revoke"], ...]
     names: tuple[Text, ...] = ("*",)  # that it may write to: `ECOSYSTEM/NAME`, or a start and `*`
+    read: tuple[Text, ...] = ()  # the starts of the restricted names that it may read
 
 
 class PeopleRule(Section, frozen=True):
@@ -85,7 +86,9 @@ class PeopleRule(Section, frozen=True):
         grant = _grant(f"person:{name}", scopes, names, now + 60 * self.minutes)
         account = sha256(msgspec.json.encode((self.issuer, claims.get("sub", name))))
         stops = tuple(sorted(_stoppable(rights))) if "revoke" in grant.scopes else None
-        return msgspec.structs.replace(grant, account=account.hexdigest()[:32], stops=stops)
+        return msgspec.structs.replace(
+            grant, account=account.hexdigest()[:32], stops=stops, reads=_reads(rights)
+        )
 
     def limited(self, grant: Grant) -> Grant:
         """A sign-in under 0.4.0 has no `stops`, and does not say which group let it revoke.
@@ -113,6 +116,10 @@ def _stoppable(rights: Iterable[GroupRights]) -> set[str]:
     return {name for it in rights if "revoke" in it.scopes for name in it.names}
 
 
+def _reads(rules: Iterable["GroupRights | JobRule"]) -> tuple[str, ...]:
+    return tuple(sorted({prefix for it in rules for prefix in it.read}))
+
+
 class JobRule(Section, frozen=True):
     issuer: Text
     audience: Text
@@ -121,6 +128,7 @@ class JobRule(Section, frozen=True):
     minutes: Annotated[float, msgspec.Meta(gt=0, le=6 * 60)] = 15
     scopes: tuple[Literal["read", "publish"], ...] = ("publish",)
     keys: str = ""  # a JSON Web Key Set, for a reading job's issuer that replicas cannot reach
+    read: tuple[Text, ...] = ()  # as a group's
 
     def __post_init__(self) -> None:
         if len({*self.scopes}) != 1:
@@ -163,6 +171,11 @@ class SignInPolicy(Section, frozen=True):
         return sha256(msgspec.json.encode(self)).digest()
 
     @property
+    def reads(self) -> tuple[str, ...]:
+        """The restricted prefixes that any of its rules opens."""
+        return _reads([*self.jobs, *(self.people.groups.values() if self.people else ())])
+
+    @property
     def read_audiences(self) -> tuple[str, ...]:
         """GitHub's comes first, since a client asks GitHub for the first."""
         rules = sorted(self.jobs, key=lambda it: "github" not in it.issuer)
@@ -192,11 +205,11 @@ class SignInPolicy(Section, frozen=True):
     ) -> Grant:
         """`rules` are those for reading whose own keys have signed the claims."""
         name = inert(f"job:{claims['sub']}")[:MAX_NAME]
-        if not any(it.matches(claims) and it.names_owner for it in rules):
+        if not (rules := [it for it in rules if it.matches(claims) and it.names_owner]):
             raise Forbidden(f"no rule lets {name} read with this token's audience and claims")
         if any(it in _audiences(claims) for it in self.write_audiences):
             raise Forbidden("the identity token also has an audience for writing")
-        return Grant(name, ("read",), expires=int(until))
+        return Grant(name, ("read",), expires=int(until), reads=_reads(rules))
 
     def job_grant(self, claims: Mapping[str, object], now: float) -> Grant:
         if any(it in _audiences(claims) for it in self.read_audiences):
@@ -207,7 +220,8 @@ class SignInPolicy(Section, frozen=True):
         if not (rules := [it for it in rules if it.names_owner]):
             raise Forbidden(f"the rule for the job {claims['sub']} is void: {NO_OWNER}")
         names, minutes = (name for it in rules for name in it.names), (it.minutes for it in rules)
-        return _grant(f"job:{claims['sub']}", ["publish"], names, now + 60 * min(minutes))
+        grant = _grant(f"job:{claims['sub']}", ["publish"], names, now + 60 * min(minutes))
+        return msgspec.structs.replace(grant, reads=_reads(rules))
 
     def longest_life(self, grant: Grant) -> float:
         """In seconds, of a token with this grant. 0 if these rules could not have given it."""
@@ -216,17 +230,17 @@ class SignInPolicy(Section, frozen=True):
             groups, minutes = self.people.groups.values(), self.people.minutes
             scopes.update(scope for it in groups for scope in it.scopes)
             names = {name for it in groups if "publish" in it.scopes for name in it.names}
-            stops = _stoppable(groups)
+            stops, reads = _stoppable(groups), _reads(groups)
             if "revoke" in grant.scopes and not ("*" in stops or {*grant.stoppable} <= stops):
                 return 0
         elif grant.name.startswith("job:") and (jobs := [it for it in self.jobs if not it.reads]):
             scopes.add("publish")
             names = {name for it in jobs for name in it.names}
-            minutes = max(it.minutes for it in jobs)
+            minutes, reads = max(it.minutes for it in jobs), _reads(jobs)
         else:
             return 0
         fits = _is_name(grant.name) and {*grant.publishable} <= names and {*grant.scopes} <= scopes
-        return 60 * minutes if fits else 0
+        return 60 * minutes if fits and {*grant.reads} <= {*reads} else 0
 
 
 def _audiences(claims: Mapping[str, object]) -> list[object]:

@@ -49,6 +49,20 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
     stops: tuple[str, ...] | None = None  # a person's `stoppable`, which other groups may give
     region: str = ""  # of the mirrors that a join token starts
     hosts: tuple[str, ...] = ()  # and the networks or domains that they may be in, if not any
+    reads: tuple[
+        str, ...
+    ] = ()  # the starts of the restricted names that it may read. From format 6
+
+    @property
+    def reads_all(self) -> bool:
+        """Of the whole token: its other forms lack `admin`."""
+        return "node" in self.scopes or ("admin" in self.scopes and self.may_publish(""))
+
+    def is_kept_by(self, later: "Grant | None") -> bool:
+        """Whether the token can still do all that this allows. It may have more to read by now."""
+        if later is None or not {*self.reads} <= {*later.reads}:
+            return False
+        return self == msgspec.structs.replace(later, reads=self.reads)
 
     @property
     def counted_as(self) -> str:
@@ -130,7 +144,7 @@ def narrowed(grant: Grant, token: str) -> Grant:
             return msgspec.structs.replace(grant, scopes=rest)
         return grant
     scopes = tuple(dict.fromkeys(left[scope] for scope in grant.scopes if scope in left))
-    return Grant(grant.name, scopes, expires=grant.expires)
+    return Grant(grant.name, scopes, expires=grant.expires, reads=grant.reads)
 
 
 def timing_token(token: str) -> str:

@@ -46,6 +46,7 @@ class Statement(Packed, frozen=True):
     record: bytes  # the hash of that version's record
     keys: Count  # the version of the TUF root in force, and of the targets
     format: Count = 1  # of the catalog
+    access: bytes = b""  # while any names are restricted: a hash of the rules for who may read
 
     def snapshot(self) -> dict[str, Any]:
         return self._document("snapshot", self.version, SNAPSHOT_EXPIRES, "targets", self.keys)
@@ -54,6 +55,8 @@ class Statement(Packed, frozen=True):
         end = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime((self.dated + self.lifetime) // 1000))
         document = self._document("timestamp", self.index, end, "snapshot", self.version)
         document["x-keel"] |= {"dated": self.dated, "lifetime": self.lifetime, "keys": self.keys}
+        if self.access:
+            document["x-keel"]["access"] = self.access.hex()
         return document
 
     def _document(self, role: str, version: int, end: str, child: str, of: int) -> dict[str, Any]:

@@ -13,6 +13,8 @@ class Evidence:
         self._state, self._facts = state, facts
         self.findings: dict[bytes, ProvedLeaves] = {}  # by prefix
         self.use_facts = True
+        # The `access` of the beat under which the names were found readable, if it has any names.
+        self.access: bytes | None = None
         self._floor = 0, 0
         self.require_head()
 
@@ -43,6 +45,12 @@ class Evidence:
             self.usable(it) for it in self.findings.values() if (it.keys, it.record) != at_head
         )
 
+    @property
+    def has_old_access(self) -> bool:
+        """Whether the rules for who may read have changed since."""
+        head = self._state.head
+        return head is not None and self.access not in (None, head.access)
+
     def permits_release(self, head: Statement) -> bool:
         """Whether verdicts on these findings may be acted on now, by a beat that was the head."""
         state, saved = self._state, self._state.on_disk
@@ -52,4 +60,5 @@ class Evidence:
             saved.index >= head.index  # P1: not even a crash takes this client back before it
             and not state.staleness(head)  # P3: what it lacks was saved under 90 s ago
             and self.stands()  # P1: and no newer beat has put a finding in doubt
+            and not self.has_old_access
         )

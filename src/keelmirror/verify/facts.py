@@ -7,7 +7,7 @@ import msgspec
 
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import RELEASE_BYTES, Entry, Leaf, Packed, own_key
-from keelmirror.verify.records import DOUBT_BYTES, Record
+from keelmirror.verify.records import DOUBT_BYTES, EVERY_FILE, Record
 from keelmirror.verify.verdict import allowed_files, unfinished_releases
 
 MAX_FACTS = 100_000
@@ -108,7 +108,7 @@ class Facts:
                 between.append(step)
                 at = step.previous
             doubts = set().union(*(step.doubted() for step in between)) if at == record else None
-            self._doubts[record] = doubts
+            self._doubts[record] = None if doubts and EVERY_FILE in doubts else doubts
         return self._doubts[record]
 
     def holds(self, found: ProvedLeaves) -> bool:

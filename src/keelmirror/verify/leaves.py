@@ -98,6 +98,7 @@ class Hold(Packed, frozen=True):
     # Of an advisory on a project: a tag of each feed, and when its newest record was modified.
     # Of the policy's: 0, and when its grace began.
     dates: tuple[tuple[int, int], ...] = ()
+    publisher: str = ""  # a pseudonym of the publisher that placed it alone. Since format 6
 
     @property
     def owner(self) -> tuple[HoldSource, str]:

@@ -98,7 +98,8 @@ def _open(prefix: bytes, branch: TrieBranch) -> tuple[bytes, list[Row]]:
         raise BadAnswer("a proof shows only part of a listing")
     if not present:
         differences = int.from_bytes(key[: len(prefix)]) ^ int.from_bytes(prefix)
-        if any(bit < limit and differences >> (limit - 1 - bit) & 1 for bit in bits):
+        # If a key had the prefix, the path would split where this key first differs from it.
+        if limit - differences.bit_length() in bits:
             raise BadAnswer("a proof of absence turns away from the key that was asked for")
 
     if len(leaves) == 1:

@@ -8,6 +8,7 @@ import msgspec
 from keelmirror.verify.leaves import Packed, Value, encode_value
 
 DOUBT_BYTES = 8
+EVERY_FILE = sha256(b"every file").digest()[:DOUBT_BYTES]  # a doubt that ends all facts
 
 # The leaves that a version adds or replaces, as keys and encoded values in key order.
 Changes = list[tuple[bytes, bytes]]

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 READER = "/v1/reader"  # GET, with a caller's token and ?version=; its name as text, if it may read
+ACCESS = "/v1/access"  # GET, with ?version=; the token's ReadAccess. Clients ask it too
 SERVED = "/v1/served"  # Report; no body
 GATEWAYS = "/v1/gateways"  # GET; HeardGateways
 

@@ -40,6 +40,13 @@ Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Reason = Annotated[str, msgspec.Meta(max_length=MAX_REASON)]
 
 
+def too_early(feature: str) -> str:
+    return (
+        f"{feature} needs format {FORMAT} of the catalog, which has not begun"
+        "\nnext: upgrade every node and machine, and run `keel admin finish-upgrade`"
+    )
+
+
 class Op(Strict, frozen=True, tag=True):
     """One change. Sending it twice does no more than sending it once."""
 
@@ -48,10 +55,7 @@ class Op(Strict, frozen=True, tag=True):
 
     @classmethod
     def too_early(cls) -> str:
-        return (
-            f"{cls.new_feature} needs format {FORMAT} of the catalog, which has not begun"
-            "\nnext: upgrade every node and machine, and run `keel admin finish-upgrade`"
-        )
+        return too_early(cls.new_feature)
 
 
 class Publish(Op, frozen=True):

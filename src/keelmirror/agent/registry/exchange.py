@@ -18,7 +18,7 @@ from keelmirror.agent.indexes.indexes import Offered
 from keelmirror.agent.indexes.listings import page_of, unlisted
 from keelmirror.agent.indexes.work_ahead import limit_admissions
 from keelmirror.agent.registry.files import read_metadata, serve_file, serve_metadata
-from keelmirror.agent.registry.requests import REMOTE, SERVICE, token_of
+from keelmirror.agent.registry.requests import REMOTE, REMOTE_CALLER, SERVICE, token_of
 from keelmirror.client.client import Client
 from keelmirror.client.lost import is_lost
 from keelmirror.config import placeholder_origins
@@ -114,8 +114,13 @@ class AgentExchange:
         except KeelError as error:
             raise Problem(404, str(error)) from None
 
+    async def require_readable(self, *targets: Target) -> None:
+        if caller := self.request.get(REMOTE_CALLER):
+            await caller.require(targets, self.client.link.rights)
+
     async def _offered(self, project: Target) -> Offered:
         """The part `index` is the rest of the index's address, after `base`."""
+        await self.require_readable(project)
         index = "" if self.own else self.base + self.parts.get("index", "")
         return await self._service.indexes.offered(project, index, self.request.headers)
 
@@ -165,6 +170,7 @@ class AgentExchange:
         missing = unlisted(likely[0] if likely else Target(self.ecosystem, address[1]))
         for at, target in enumerate(dict.fromkeys([*likely, *filter(None, [claimed])])):
             try:
+                await self.require_readable(target)
                 file = target if target.filename else await service.listings.find(target, address)
                 if not file and target.version and await self._is_named_upstreams(target.whole):
                     await self.require(target)  # its absence from the listing may be undecided
@@ -192,6 +198,7 @@ class AgentExchange:
         return any(type(it) is Project and it.source for it in leaves)
 
     async def serve_exactly(self, file: Target, headers: dict[str, str]) -> web.StreamResponse:
+        await self.require_readable(file)
         return await serve_file(self, self._service, file, headers)
 
     async def hosts_page(self, *, needed: bool, may_be_source: bool) -> tuple[str, bytes]:
@@ -205,6 +212,7 @@ class AgentExchange:
 
     async def stopped_entries(self, files: Sequence[Target]) -> list[Entry]:
         stopped = [files[it.position] for it in await self.stops(files)]
+        await self.require_readable(*stopped)
         found = await self._service.client.lookup(stopped) if stopped else []
         entries = [it for leaves in found for it in leaves if type(it) is Entry and is_stopped(it)]
         for project, own in groupby(entries, lambda it: Target.of(it).whole):
@@ -216,6 +224,7 @@ class AgentExchange:
             await self._service.indexes.require_login(self.ecosystem, url_of(self.request))
 
     async def builds(self, series: Target) -> list[Target]:
+        await self.require_readable(series)
         return series.builds((await self._service.listings.lookup([series.whole]))[0])
 
     async def content(self, file: Target) -> bytes:
@@ -229,7 +238,7 @@ class AgentExchange:
 
     async def _chunks(self, file: Target) -> AsyncIterator[bytes]:
         client = self._service.client
-        ((entry,),) = await client.allowed([file])
+        (entry,) = await self.require(file)
         async for chunk in client.stream(entry):
             yield chunk
 
@@ -242,7 +251,11 @@ class AgentExchange:
         return urls
 
     async def verdicts(self, targets: Sequence[Target]) -> list[Refusal]:
-        return await self._service.client.verdicts(targets) if targets else []
+        found = await self._service.client.verdicts(targets) if targets else []
+        closed = (
+            await caller.refusals(targets) if (caller := self.request.get(REMOTE_CALLER)) else []
+        )
+        return [*{it.position: it for it in (*found, *closed)}.values()] if closed else found
 
     def in_background(self, work: Callable[[AgentServices], Awaitable[object]]) -> None:
         async def limited() -> None:
@@ -254,13 +267,16 @@ class AgentExchange:
         self._service.in_background(limited())
 
     async def require(self, target: Target) -> list[Entry]:
+        await self.require_readable(target)
         return (await self._service.client.allowed([target]))[0]
 
     async def is_published_here(self, project: Target) -> bool:
+        await self.require_readable(project)
         (leaves,) = await self._service.client.lookup([project], from_upstream=False)
         return any(type(it) is Project and not it.upstream for it in leaves)
 
     async def metadata(self, file: Target) -> bytes:
+        await self.require_readable(file)
         return await read_metadata(self, self._service, file)
 
     async def stops(self, targets: Sequence[Target]) -> list[Refusal]:
@@ -271,6 +287,7 @@ class AgentExchange:
     ) -> bytes | None:
         if len(subjects) > MAX_SUBJECTS:
             raise Problem(413, f"the request is over the limit of {MAX_SUBJECTS:,} packages")
+        await self.require_readable(*subjects)
         await self.ping()  # intake's signature is dated by the beat
         query = UpstreamQuery(self.ecosystem, kind, list(map(str, subjects)))
         return await self._service.client.queries.ask(query, optional=optional)

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from aiohttp import web
 
+from keelmirror.agent.registry.remote import RemoteCaller
 from keelmirror.agent.state.service import Service
 from keelmirror.client.final_check import FinalCheck
 from keelmirror.toolchains.registry.interface import Problem
@@ -12,6 +13,7 @@ from keelmirror.toolchains.registry.interface import Problem
 SERVICE = web.RequestKey("service", Service)
 PROXIED = web.RequestKey("proxied", bool)  # as the requests of installers under `keel run` are
 REMOTE = web.RequestKey("remote", bool)  # set by a gateway, whose callers are other machines
+REMOTE_CALLER = web.RequestKey("remote_caller", RemoteCaller)  # once its token is admitted
 FINAL_CHECK = web.RequestKey("final_check", FinalCheck)  # of the file that is being streamed
 
 

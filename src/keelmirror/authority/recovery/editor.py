@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from keelmirror.authority.rules import deferral
+from keelmirror.authority.rules import deferral, restricting
 from keelmirror.authority.rules.auditing import AuditLog
 from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.steps import Step, StopStep, Sweep
@@ -50,6 +50,7 @@ class Editor:
     def _finish(self, steps: list[Step]) -> None:
         while True:
             if self.plan.changes:
+                restricting.complete(self.plan)
                 draft = self.catalog.begin()
                 try:
                     draft.apply(encode_delta(self.plan.changes))

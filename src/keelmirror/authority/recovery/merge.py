@@ -300,7 +300,9 @@ def _hold_unseen(key: bytes, file: Entry, merged: Merged, plan: Overlay) -> None
     old = next((it for it in active(_own_holds(release)) if it.source is HoldSource.PERSON), None)
     if not (old and reason in old.reason):
         reason = f"{reason}; {old.reason}"[:MAX_REASON] if old else reason
-        hold = replace(old or Hold(HoldSource.PERSON), reason=reason, since=plan.version)
+        hold = replace(
+            old or Hold(HoldSource.PERSON), reason=reason, since=plan.version, publisher=""
+        )
         plan.put(at, with_hold(release, hold))
         sweep(plan, Target.of(release))
         _note_held(merged, release)

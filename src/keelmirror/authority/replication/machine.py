@@ -14,13 +14,16 @@ from keelmirror.authority.replication.epochs import MERGING, Epochs, epoch_of, i
 from keelmirror.authority.replication.signer import Signer
 from keelmirror.authority.rules.payload import Payload, position_of
 from keelmirror.catalog.comparing import count_lacking
+from keelmirror.catalog.tables import RESTRICTIONS
 from keelmirror.catalog.view import FORMAT_SETTING, View
+from keelmirror.config import CLUSTER_SETTINGS
 from keelmirror.consensus.driver import LogStatus
 from keelmirror.consensus.messages import Position
 from keelmirror.consensus.replica import Committed
 from keelmirror.errors import BadAnswer, Damaged, HistoryLost, KeelError
 from keelmirror.node.feed import load_catalog
 from keelmirror.node.signed_catalog import CatalogWriter
+from keelmirror.trust.policy import SIGN_IN_SETTING
 from keelmirror.verify import beats
 from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import setting_key, settings_prefix
@@ -35,7 +38,13 @@ log = logging.getLogger(__name__)
 PATIENCE = 10
 SIGNED_BEHIND = 8  # an entry further behind the commit index is not worth a signature
 # The leaves that decide what a statement says besides its record, and whether it may be signed.
-_SIGNING_KEYS = settings_prefix(TUF_SETTINGS), setting_key(*FORMAT_SETTING), setting_key(*MERGING)
+_SIGNING_KEYS = (
+    settings_prefix(TUF_SETTINGS),
+    setting_key(*FORMAT_SETTING),
+    setting_key(*MERGING),
+    setting_key(*RESTRICTIONS),
+    setting_key(CLUSTER_SETTINGS, SIGN_IN_SETTING),
+)
 
 
 class CatalogTrouble(Exception):
@@ -132,7 +141,8 @@ class Machine:
                 record = view.record if version == view.version else view.record_of(version)
                 if record and entry.index >= oldest_signed:
                     when = entry.index, entry.dated_ms, payload.lifetime
-                    says = Statement(*when, version, record.root, record.hash, keys, view.format)
+                    rules = keys, view.format, view.access_hash
+                    says = Statement(*when, version, record.root, record.hash, *rules)
                     statements.append((says, signable and may_sign))
         for says, signable in statements:
             self._signer.applied(says, signable)

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
-from keelmirror.authority.rules import deferral, migration, privacy, staged_publishes
+from keelmirror.authority.rules import deferral, migration, privacy, restricting, staged_publishes
 from keelmirror.authority.rules.auditing import AuditLog
 from keelmirror.authority.rules.deferral import Deferral
 from keelmirror.authority.rules.marking import SWEEPS
@@ -204,7 +204,8 @@ class Sequencer:
                     if self._reservations.has_interrupted and not finishing:
                         left = self._reservations.take_abandoned(self.plan())
                         finishing = asyncio.create_task(self._finish(left)) if left else None
-                    if self._urgent or self._others or loop.time() >= due or self._may_store():
+                    has_work = self._may_store() or restricting.has_work(self.signed_catalog.view())
+                    if self._urgent or self._others or loop.time() >= due or has_work:
                         due = loop.time() + period
                         await self._append(after)
                         continue
@@ -281,6 +282,7 @@ class Sequencer:
                 included.append((job, queue, done))
         for log in logs.values():
             log.save()
+        restricting.complete(plan, urgent=self._urgent_alone)
         lifetime = beats.lifetime_ms(self.signed_catalog.config.max_age)
         delta = encode_delta(plan.changes) if plan.changes else b""
         payload = Payload(plan.format, lifetime, delta)

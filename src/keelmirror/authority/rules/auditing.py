@@ -39,6 +39,7 @@ from keelmirror.config import (
     Peer,
 )
 from keelmirror.node.audit_log import subject
+from keelmirror.trust.restrictions import RESTRICTED_SETTING, read_restrictions
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import (
     KEY_BYTES,
@@ -227,6 +228,7 @@ def _is_revoked_file(leaf: Leaf) -> bool:
 def _rights(grant: Grant) -> str:
     names = [*grant.names, *grant.prefixes]
     limit = f" under {', '.join(names)}" if names and all(names) else ""
+    limit += f", and read {', '.join(grant.reads)}" if grant.reads else ""
     until = f" until {utc(grant.expires)}" if grant.expires else ""
     return f"{grant.name} may {', '.join(grant.scopes)}{limit}{until}"
 
@@ -241,6 +243,12 @@ def _setting(op: Set) -> str:
         return f"the upgrade is finished: format {op.value.decode()}"
     if op.name == SECOND_PERSON_SETTING:
         return f"a second person above: {op.value.decode()}"
+    if op.name == RESTRICTED_SETTING:
+        allowed = read_restrictions(op.value).items()
+        listed = (
+            f"{prefix} (allowed: {', '.join(it[:12] for it in ids)})" for prefix, ids in allowed
+        )
+        return f"restricted: {', '.join(listed).replace(' (allowed: )', '') or 'nothing'}"
     if op.name == KEEP_DELETED_SETTING:
         return f"deleted bytes are kept for {op.value.decode()} s"
     if op.name == OLDEST_CLIENT_SETTING:

@@ -11,6 +11,7 @@ from keelmirror.authority.rules import (
     marking,
     migration,
     own_builds,
+    own_holds,
     policy_changes,
     publishing,
     stopping,
@@ -39,14 +40,23 @@ from keelmirror.authority.rules.steps import (
 from keelmirror.catalog.view import FORMAT_SETTING, View
 from keelmirror.config import CLUSTER_SETTINGS, INTAKES_SETTING, MIRRORS_SETTING, Peer
 from keelmirror.ecosystems.targets import Target
-from keelmirror.trust.policy import SIGN_IN_SETTING
+from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
+from keelmirror.trust.restrictions import RESTRICTED_SETTING
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT, Setting, setting_key
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
 from keelmirror.wire.joining import JOINED_SETTING, read_joined, relisted
 from keelmirror.wire.messages import encode
-from keelmirror.wire.writes import MAX_LEAF_BYTES, Delete, Set, SignIn, SignOut
+from keelmirror.wire.writes import MAX_LEAF_BYTES, Delete, Set, SignIn, SignOut, too_early
+
+
+def _is_about_reading(group: str, name: str, value: bytes) -> bool:
+    if group == TOKEN_SETTINGS:
+        return bool(msgspec.json.decode(value, type=Grant).reads)
+    if (group, name) == (CLUSTER_SETTINGS, SIGN_IN_SETTING):
+        return bool(read_policy(value).reads)
+    return (group, name) == (CLUSTER_SETTINGS, RESTRICTED_SETTING)
 
 
 class DeltaPlan(Overlay):
@@ -82,6 +92,9 @@ class DeltaPlan(Overlay):
                 copies.record(self, step.entry.digest, step.unpacked)
         if isinstance(step, Add) and not step.upstream:
             publishing.publish(self, step, self.now)
+        elif isinstance(step, StopStep) and step.by_publisher:
+            self._require_format("a publisher's hold, without the scope revoke,")
+            own_holds.take(self, step)
         elif isinstance(step, StopStep):
             stopping.stop(self, step)
         elif isinstance(step, DeleteStep):
@@ -135,6 +148,10 @@ class DeltaPlan(Overlay):
         steps: list[Step] = [Migrate()] if migration.has_work(self) else []
         return [*steps, *(Sweep(target, None) for target in marking.unfinished(self))]
 
+    def _require_format(self, feature: str) -> None:
+        if self.format < FORMAT:
+            raise Objection("rejected", too_early(feature))
+
     def _set(self, group: str, name: str, value: bytes) -> None:
         old = self.setting(group, name) if group == TOKEN_SETTINGS else None
         if old and not msgspec.json.decode(old, type=Grant).scopes:
@@ -142,6 +159,8 @@ class DeltaPlan(Overlay):
         is_early = group == TOKEN_SETTINGS and self.format < FORMAT
         if is_early and "delete" in msgspec.json.decode(value, type=Grant).scopes:
             raise Objection("rejected", Delete.too_early())  # 0.5.0 could not read the token
+        if _is_about_reading(group, name, value):
+            self._require_format("restricting who may read")
         if (group, name) == (CLUSTER_SETTINGS, MIRRORS_SETTING):
             value = relisted(value, read_joined(self.setting(CLUSTER_SETTINGS, JOINED_SETTING)))
         if (group, name) == (CLUSTER_SETTINGS, INTAKES_SETTING):

@@ -30,6 +30,7 @@ from keelmirror.ecosystems.upstream import MAX_DOCUMENT
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.node.private_names import SEALED
 from keelmirror.trust.policy import SIGN_IN_SETTING, SignInPolicy
+from keelmirror.trust.restrictions import RESTRICTED_SETTING, Restrictions, name_of
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, Scope
 from keelmirror.verify.beats import Count
 from keelmirror.verify.leaves import FORMAT, Blob, Entry, Links, State, file_key
@@ -105,6 +106,7 @@ class StopStep(NamedTuple):
     limited: Grant | None = None  # its token's, if that may stop only some names
     read: Read = Read()
     rest: Sequence[tuple[bytes, Entry]] = ()  # the files that a release by digest has yet to reach
+    by_publisher: bool = False  # its token may only publish that name: see `own_holds`
 
 
 class DeleteStep(NamedTuple):
@@ -423,11 +425,24 @@ def _check_blob(owner: str, what: str, blob: Blob, limit: int) -> None:
         )
 
 
+def _is_publishers(op: writes.Stop, target: Target, grant: Grant) -> bool:
+    """Whether it holds or releases one version, of a name that the token may only publish."""
+    name = name_of(target)
+    if op.action == "revoke" or op.overrule or op.advised or target.filename or target.digest:
+        return False
+    if "revoke" in grant.scopes and grant.may_stop(name):
+        return False
+    return bool(target.version) and "publish" in grant.scopes and grant.may_publish(name)
+
+
 def _stop(op: writes.Stop, grant: Grant) -> StopStep:
-    _require(grant, "revoke")
     if op.proposer:
         raise KeelError("only the leader says who has proposed a revocation")
     target = parse_target(op.target)
+    if _is_publishers(op, target, grant):
+        limited = msgspec.structs.replace(grant, stops=None)
+        return StopStep(op, target, target.prefix, limited, by_publisher=True)
+    _require(grant, "revoke")
     if op.action == "revoke" and not (target.digest or target.version or op.all_versions):
         raise UsageError(
             f"{target} names no version. A revocation is for good, so name each version,"
@@ -471,6 +486,7 @@ def _set(op: Set, grant: Grant, ops: Sequence[AnyOp]) -> Set | Rotate:
             SIGNERS_SETTING: list[Peer],
             MOVES_SETTING: Moves,
             KEEP_DELETED_SETTING: Count,
+            RESTRICTED_SETTING: Restrictions,
         }
         shapes |= {WEBHOOKS_SETTING: SealedWebhooks, INTAKES_SETTING: list[Peer]}
         shapes |= {op.name: int} if op.name.endswith(DATE_SUFFIX) else {}

@@ -133,7 +133,7 @@ def as_hold(step: StopStep) -> StopStep:
 
 def stop(plan: Overlay, step: StopStep) -> None:
     """An index is revoked with its variants, and an image that is not here yet by its digest."""
-    op, target, _, limited, read, rest = step
+    op, target, _, limited, read, rest, *_ = step
     if rest:
         if _release_each(plan, step, list(rest)):
             plan.tally.released.add(target)
@@ -417,7 +417,7 @@ def _hold(plan: Overlay, step: StopStep, files: Files) -> None:
             new = replace(new, reason=old.reason)
         if old.proposer:
             proposer, ranges, claimed = old.proposer, old.ranges, claimed or old.claimed
-    new = replace(new, proposer=proposer, ranges=ranges, claimed=claimed)
+    new = replace(new, proposer=proposer, ranges=ranges, claimed=claimed, publisher="")
     plan.amend(key, with_hold(leaf, new))
 
 

@@ -20,7 +20,9 @@ from keelmirror.ecosystems.linked import BLOB, digest_in, is_linked, is_tag, ver
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.versions import ProjectVersions, Version, is_removed
 from keelmirror.node.long_answers import write_parts
+from keelmirror.node.restrictions import limited
 from keelmirror.node.usage import projects_below, read_versions
+from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.verify.leaves import KEY_BYTES, RELEASE_BYTES, AuditEvent, Entry, State
 from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
 from keelmirror.wire.deleting import HINT_BYTES, Choice, Choose
@@ -321,5 +323,5 @@ def _hints(files: Iterable[Entry]) -> list[bytes]:
 
 
 if __name__ == "__main__":
-    question = decode(sys.stdin.buffer.read(), Choose)
-    write_parts(Chooser(Catalog(Path(sys.argv[1])).view(), question).rows())
+    question, access = decode(sys.stdin.buffer.read(), tuple[Choose, ReadAccess])
+    write_parts(Chooser(limited(Catalog(Path(sys.argv[1])).view(), access), question).rows())

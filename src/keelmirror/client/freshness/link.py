@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from keelmirror.client.freshness import installs
 from keelmirror.client.freshness.misdated import ask_misdated
 from keelmirror.client.freshness.nonces import Nonce, Nonces
+from keelmirror.client.freshness.rights import Rights
 from keelmirror.client.freshness.trusted import StoredFacts, Trusted
 from keelmirror.client.selection.endpoints import (
     Endpoint,
@@ -63,6 +64,7 @@ class Link(Selector):
         signed_time = self.trusted.time_for_certificates
         caller = Caller(reading_token(config.token), config.ca, signed_time=signed_time)
         self.caller = caller.through(pool)
+        self.rights = self.rights_of(reading_token(config.token), self.trusted.folder)
         self.machine, self._home = machine_name(), home
         members = Members(
             config,
@@ -112,6 +114,12 @@ class Link(Selector):
         await self.caller.close()
         if self.local_region:
             remember_region(self._home, self.local_region)
+
+    def rights_of(self, token: str, folder: Path | None = None) -> Rights:
+        def race(done: Callable[[], bool], ask: Callable[[Attempt], Awaitable[None]]) -> Race:
+            return self.race(Until(done, ask), lambda _: True)
+
+        return Rights(self.trusted, self.caller, race, token, folder)
 
     # Taking beats in.
 

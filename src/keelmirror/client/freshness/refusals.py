@@ -3,17 +3,19 @@
 from collections.abc import Iterable
 
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, Refusal, Refused, inert
-from keelmirror.verify.leaves import Entry, State
+from keelmirror.errors import RESTRICTED, Cause, Refusal, Refused, inert
+from keelmirror.verify.leaves import Entry, Hold, HoldSource, Leaf, Project, State
 from keelmirror.verify.verdict import BY_POLICY, Verdict, warnings_of
 from keelmirror.wire.wants import MIN_AGE, NEXT_STEP, NOT_COMPARED, UNDECIDED
 
 _WAIVE = "ask for `keel waive TARGET --for SECONDS --reason TEXT`"
+_RESTRICTED_HOLDS = (Hold(HoldSource.PERSON, "", RESTRICTED),)
 _STEPS = {
     "revoked": "use another release; a revocation is permanent",
     "held": "use another release, or ask for `keel release` if a person holds it,"
     " and otherwise for `keel review --release`",
     "policy": f"use another release, or {_WAIVE}",
+    "restricted": "ask an admin for the right to read it, which `keel restrict --allow` gives",
     "stale": "try again, and check `keel status`",
     "unlisted": "check the name and the version, or publish it",
     "unavailable": "try again, and check `keel status`",
@@ -22,7 +24,23 @@ _STEPS = {
 
 def _refusal(target: Target, cause: Cause, state: str, reason: str, position: int) -> Refusal:
     refusal = Refusal(str(target.release), cause, state, reason, _STEPS[state], position)
+    if reason == RESTRICTED:
+        return refusal._replace(next_step=_STEPS["restricted"])
     return refusal._replace(next_step=_STEPS["policy"]) if is_policys(refusal) else refusal
+
+
+def as_held(target: Target) -> Project:
+    """All that is known of a name that may not be read. Whatever acts on stops then refuses it."""
+    return Project(target.ecosystem, target.project, holds=_RESTRICTED_HOLDS)
+
+
+def is_restricted(leaves: Iterable[Leaf]) -> bool:
+    """If so, they do not show that a project has no files."""
+    return any(type(it) is Project and it.holds is _RESTRICTED_HOLDS for it in leaves)
+
+
+def restricted(target: Target, position: int = -1) -> Refusal:
+    return _refusal(target, Cause.REVOKED, "held", RESTRICTED, position)
 
 
 def is_policys(refusal: Refusal) -> bool:

@@ -62,6 +62,7 @@ class Batch(Job):
         self._taken: tuple[object, list[bytes]] = None, []  # the last proof, and the blobs it names
         self._recheck = False
         self._overtaken = False
+        self._is_withheld = False  # its caller has to find out which names it may read
         self.is_behind = False  # some mirror's proof was sound, and of too old a version
         projects = sum(len(key) == PROJECT_BYTES for key in prove)
         proof = PROJECT_PROOF_BYTES * projects + RELEASE_PROOF_BYTES * (len(files) + len(prove))
@@ -69,7 +70,7 @@ class Batch(Job):
 
     def done(self) -> bool:
         if self._files or self._prove:
-            return False
+            return self._is_withheld
         return not (self.wanted and self._downloads) or self._downloads.doomed or self._overtaken
 
     def bytes_left(self) -> int:
@@ -102,7 +103,7 @@ class Batch(Job):
                 if error.status != HTTPStatus.REQUEST_ENTITY_TOO_LARGE or most <= 1:
                     raise
                 most = -(-most // 2)
-            if not (self._files or self._prove):
+            if self._is_withheld or not (self._files or self._prove):
                 return
 
     async def _ask(self, attempt: Attempt, files: list[bytes], prove: list[bytes]) -> None:
@@ -147,6 +148,11 @@ class Batch(Job):
                     attempt.has_won |= self.done() and not was_done
                     if downloads and not downloads.caches:
                         downloads.flush()
+        if says and says.access and not proved:
+            if self._evidence.has_old_access:
+                self._is_withheld = True
+                return
+            link.rights.forget()
         if not {*self._files, *self._prove}.isdisjoint([*files, *prove]):
             self.is_behind |= proved
             raise BadAnswer("it has no proof at a version that this client can use")

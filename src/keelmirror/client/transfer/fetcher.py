@@ -237,10 +237,13 @@ class Fetcher:
             self._go_ahead(lacking, evidence, patience, downloads)
         await downloads.find(lacking)
         small = {it.digest: it for it in lacking if it.size <= INLINE_LIMIT and downloads.lacks(it)}
-        if small and self.shared:
-            await self.shared.obtain(small.values(), downloads, fetch_small)
-        else:
-            await fetch_small([*small.values()], downloads)
+        if self.shared:
+            public = [it for it in small.values() if await self._link.rights.may_share(it)]
+            if public:
+                await self.shared.obtain(public, downloads, fetch_small)
+            for each in public:
+                del small[each.digest]
+        await fetch_small([*small.values()], downloads)
         while downloads.ahead:
             await asyncio.wait([downloads.ahead[-1]])
             downloads.ahead.pop()

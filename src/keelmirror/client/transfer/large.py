@@ -425,7 +425,8 @@ class LargeFiles:
             if time.monotonic() > deadline:
                 return None
             await asyncio.sleep(0.005)
-        if shared := self.shared:  # what that lacks is left to a Download, which shares it
+        # What the host's cache lacks is left to a Download, which shares it.
+        if shared := await self._shared_for(entry):
             if content := await shared.whole(entry):
                 self._in_memory[content.obj] = entry.size
                 report(0, entry.size)
@@ -465,9 +466,13 @@ class LargeFiles:
             self._running[entry.digest] = job, asyncio.create_task(run)
         return self._running[entry.digest]
 
+    async def _shared_for(self, entry: Entry | Blob) -> SharedLargeFiles | None:
+        return self.shared if self.shared and await self._link.rights.may_share(entry) else None
+
     async def _run(self, entry: Entry | Blob, job: Download, patience: Patience) -> str:
         try:
-            async with shared.sharing(job) if (shared := self.shared) else nullcontext():
+            shared = await self._shared_for(entry)
+            async with shared.sharing(job) if shared else nullcontext():
                 wasted = await self.site.download(job) if self.site else 0
                 race = self._link.download(job, self._places([entry]), self._link.timeout)
                 if not await race.run(wasted=max(patience.wasted, wasted), call=patience):

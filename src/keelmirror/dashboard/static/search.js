@@ -54,9 +54,9 @@ export function results(q, chosen) {
     "li", { "data-key": target },
     make("a", { href: href({ q, target }), "aria-current": target === opened && "true" }, make("code", readable(target).replace(/^pkg:/, "")), pill(standing)),
   );
-  const view = ({ results: found, more }) => [
+  const view = ({ results: found, more, limited }) => [
     make("ul", found.map(item)),
-    !found.length && remark("Nothing in the catalog matches ", make("bdi", q), "."),
+    !found.length && remark(limited ? "Some names are restricted. Nothing that you may read matches " : "Nothing in the catalog matches ", make("bdi", q), "."),
     more && remark(`These are the first ${found.length}. Type more to narrow them.`),
   ];
   return [make("nav", { id: "results", "aria-label": "Results" }, loaded(answer, view)), opened];

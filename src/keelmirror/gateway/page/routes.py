@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from keelmirror.agent.registry.remote import RemoteCaller
 from keelmirror.agent.registry.requests import token_of, unauthorized
 from keelmirror.agent.state.service import Service
 from keelmirror.client.freshness import installs
@@ -107,7 +108,10 @@ class Page:
             {"target": str(Target(it.ecosystem, it.name)), **msgspec.structs.asdict(it)}
             for it in pages[0].rows
         ]
-        return {"rows": rows, "next": pages[0].next}
+        access = await RemoteCaller(reader.token, reader.rights).access()
+        return {"rows": rows, "next": pages[0].next} | (
+            {"limited": True} if access.is_limited else {}
+        )
 
     async def _package(self, request: web.Request, reader: Reader) -> object:
         try:
@@ -118,6 +122,8 @@ class Page:
         found: dict[str, object] = {"project": str(target.whole), "name": target.project}
         found["ecosystem"] = target.ecosystem
         try:
+            caller = RemoteCaller(reader.token, reader.rights)
+            await caller.require([target.whole], self._client.link.rights)
             versions = await Versions.proved(self._client, target.whole)
         except Refused as error:
             return found | {"refusal": error.refusals[0]._asdict()}

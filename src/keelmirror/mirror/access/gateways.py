@@ -8,9 +8,10 @@ from aiohttp import web
 
 from keelmirror.mirror.access.heartbeats import HeartbeatFiles
 from keelmirror.mirror.access.log import AccessLog
+from keelmirror.node.restrictions import access_of
 from keelmirror.node.server import GRANT, Server, read_message
 from keelmirror.trust.tokens import Grant
-from keelmirror.wire.gateways import GATEWAYS, READER, SERVED, HeardGateway, Report
+from keelmirror.wire.gateways import ACCESS, GATEWAYS, READER, SERVED, HeardGateway, Report
 from keelmirror.wire.messages import encode
 
 _DIGEST_BYTES = 32
@@ -28,6 +29,9 @@ def add_gateway_routes(
     async def reader(request: web.Request) -> web.Response:
         return web.Response(text=request[GRANT].name)
 
+    async def access(request: web.Request) -> web.Response:
+        return web.Response(body=encode(access_of(server.signed_catalog.view(), request[GRANT])))
+
     async def served(request: web.Request) -> web.Response:
         report = await read_message(request, Report)
         if any(len(digests) % _DIGEST_BYTES for _, digests in report.served):
@@ -44,5 +48,6 @@ def add_gateway_routes(
         return web.Response()
 
     server.route("GET", READER, "read", reader, first=require_current)
+    server.route("GET", ACCESS, "read", access, first=require_current)
     server.route("GET", GATEWAYS, "read", gateways, always=True)
     server.route("POST", SERVED, "read", served)

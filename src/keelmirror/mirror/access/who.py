@@ -19,8 +19,10 @@ from keelmirror.mirror.access.gaps import Gap
 from keelmirror.mirror.access.log import FLUSH_SECONDS, AccessLog, all_written
 from keelmirror.node.audit_log import read_log
 from keelmirror.node.metrics import UNRECORDED
-from keelmirror.node.server import read_message, read_targets, reply
+from keelmirror.node.restrictions import require_readable, view_for
+from keelmirror.node.server import GRANT, read_message, read_targets, reply
 from keelmirror.node.signed_catalog import SignedCatalog
+from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import Entry, State
 from keelmirror.wire.incidents import Fetchers, LogAsk, Who
 from keelmirror.wire.messages import decode, encode
@@ -51,10 +53,12 @@ class WhoHandler:
             ask = replace(ask, since=max(min(ask.since, now - ask.ago), 0))
         names: dict[bytes, str] = {}
         unlisted = []
-        for target in read_targets(ask.targets):
-            entries = self._entries(target)
+        grant, targets = request[GRANT], read_targets(ask.targets)
+        require_readable(self._signed_catalog.view(), grant, targets)
+        for target in targets:
+            entries = self._entries(target, grant)
             variants = variants_below(self._signed_catalog.view(), target).digests
-            entries += [it for each in variants for it in self._entries(Target(digest=each))]
+            entries += [it for each in variants for it in self._entries(Target(digest=each), grant)]
             entries.sort(key=lambda it: it.project == target.project)  # so that it has that name
             names.update((entry.digest, str(Target.of(entry))) for entry in entries if entry.digest)
             if target.digest:
@@ -78,8 +82,9 @@ class WhoHandler:
         answer.unlisted = unlisted
         return reply(answer)
 
-    def _entries(self, target: Target) -> list[Entry]:
+    def _entries(self, target: Target, asker: Grant | None = None) -> list[Entry]:
         view = self._signed_catalog.view()
+        view = view_for(view, asker) if asker else view
         leaves = view.entries_of(target.digest) if target.digest else view.leaves(target.prefix)
         return [leaf for _, leaf in leaves if type(leaf) is Entry and target.names(leaf)]
 

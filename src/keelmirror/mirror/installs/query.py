@@ -15,7 +15,8 @@ from keelmirror.mirror.installs import search
 from keelmirror.mirror.installs.database import FAILURES
 from keelmirror.mirror.installs.search import Criterion, Question, release_id
 from keelmirror.node.metrics import REPORTS_UNWRITTEN_SINCE
-from keelmirror.node.server import Server, read_message, read_targets, reply
+from keelmirror.node.restrictions import access_of, require_readable
+from keelmirror.node.server import GRANT, Server, read_message, read_targets, reply
 from keelmirror.verify.leaves import AuditEvent, Entry, FileRole
 from keelmirror.wire import installs
 from keelmirror.wire.incidents import Who
@@ -47,12 +48,14 @@ class InstallQueryHandler(WhoHandler):
 
     async def serve(self, request: web.Request) -> web.Response:
         ask = await read_message(request, InstallQuery, MAX_QUERY)
+        grant, targets = request[GRANT], read_targets([it.target for it in ask.wanted])
+        require_readable(self._signed_catalog.view(), grant, targets)
         now = int(self._signed_catalog.now())  # the asker's clock may be fast
         since = max(min(ask.since, now - ask.ago), 0) if ask.ago else ask.since
         writing = asyncio.create_task(all_written(WRITE_SECONDS, REPORTS_UNWRITTEN_SINCE))
         criteria, names, unlisted, are_admitted = [], dict[bytes, str](), [], True
-        for wanted in ask.wanted:
-            entries = self._entries(target := read_targets([wanted.target])[0])
+        for wanted, target in zip(ask.wanted, targets, strict=True):
+            entries = self._entries(target, grant)
             criteria.append(_criterion(wanted, target, entries))
             names.update((it.digest, str(Target.of(it))) for it in entries if it.digest)
             unlisted += [] if entries or target.digest else [wanted.target]
@@ -60,7 +63,8 @@ class InstallQueryHandler(WhoHandler):
             await asyncio.sleep(0)
         is_written = await writing
         async with self._searching:
-            question = Question(criteria, since * 1000, ask.each, ask.stops)
+            access = access_of(self._signed_catalog.view(), grant)
+            question = Question(criteria, since * 1000, ask.each, ask.stops, access)
             found = await run_search(search.__name__, self._path, question, _UNREADABLE)
         answer, gaps = await asyncio.to_thread(decode, found, tuple[InstallMatches, list[Gap]])
         answer.unlisted = unlisted

@@ -14,6 +14,7 @@ from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import BadAnswer, KeelError
 from keelmirror.mirror.access.gaps import Gap
+from keelmirror.trust.restrictions import UNRESTRICTED, ReadAccess
 from keelmirror.wire.installs import (
     DIGEST_BYTES,
     FOR_GOOD,
@@ -42,6 +43,7 @@ class Question(msgspec.Struct):
     since: int  # in milliseconds
     each: bool
     stops: list[int]
+    access: ReadAccess = UNRESTRICTED  # the same bytes may have a name that the asker may not read
 
 
 def release_id(ecosystem: str, version: str) -> str:
@@ -54,8 +56,8 @@ def release_id(ecosystem: str, version: str) -> str:
 class _Matcher:
     """Tells which wanted packages a list has. Most names recur, so each is judged once."""
 
-    def __init__(self, criteria: list[Criterion]) -> None:
-        self._criteria = criteria
+    def __init__(self, criteria: list[Criterion], access: ReadAccess) -> None:
+        self._criteria, self._access = criteria, access
         self._by_name = defaultdict[tuple[str, str | None], list[int]](list)
         self._by_digest = defaultdict[int, list[int]](list)
         for at, it in enumerate(criteria):
@@ -109,6 +111,8 @@ class _Matcher:
             )
             wanted = sorted({*named, *self._by_digest.get(digest, ())})
             self._numbers[package] = len(self.found) if wanted else None
+            if not self._access.may_read(name.decode(errors="replace").partition(" ")[0]):
+                name = b""
             self.found += [(_purl(name, digest), wanted)] * bool(wanted)
         return self._numbers[package]
 
@@ -130,7 +134,7 @@ def search(path: Path, question: Question) -> tuple[InstallMatches, list[Gap]]:
         for version in question.stops:
             dating = "SELECT dated FROM stops WHERE version >= ? ORDER BY version LIMIT 1"
             answer.dates.update((version, it) for (it,) in db.execute(dating, [version]))
-        matcher, lists = _Matcher(question.criteria), dict[int, frozenset[int]]()
+        matcher, lists = _Matcher(question.criteria, question.access), dict[int, frozenset[int]]()
         for name, packed in db.execute("SELECT * FROM lists"):
             try:
                 if found := matcher.among(packed):

@@ -2,10 +2,12 @@
 
 from aiohttp import web
 
+from keelmirror.ecosystems.targets import Target
 from keelmirror.mirror.access.log import AccessLog
 from keelmirror.mirror.fill.supply import FillRequests
 from keelmirror.node.guarded_blobs import GuardedBlobStore
-from keelmirror.node.server import read_message, reply
+from keelmirror.node.restrictions import require_readable
+from keelmirror.node.server import GRANT, read_message, reply
 from keelmirror.node.serving import VERSION_SECONDS, version_in
 from keelmirror.wire.site import Announce
 
@@ -20,6 +22,7 @@ async def serve_announce(
         said.digest
     ):
         await catalog.briefly(VERSION_SECONDS, version=version)
+    require_readable(catalog.view(), request[GRANT], [Target(digest=said.digest)])
     if guarded.size(catalog.view(), said.digest) is None:
         raise web.HTTPGone(text="the catalog does not allow these bytes")
     if said.machine is not None:

@@ -18,11 +18,14 @@ from keelmirror.mirror.serve.admission import Admission
 from keelmirror.mirror.serve.oldest_client import require_release
 from keelmirror.mirror.serve.proof_cache import ProofCache, check_size
 from keelmirror.mirror.serve.pushing import Heads
+from keelmirror.mirror.serve.withholding import may_show
 from keelmirror.node.body_writer import BodyWriter, corked
 from keelmirror.node.guarded_blobs import GuardedBlobStore
 from keelmirror.node.metrics import ANSWER_WAIT, DENIED, DOWNLOADS
+from keelmirror.node.restrictions import access_of, may_fetch
 from keelmirror.node.server import GRANT, read_message, require_format
 from keelmirror.node.serving import END, BlobService, counted_as_load
+from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.verify import merkle
 from keelmirror.wire import frames, hints
 from keelmirror.wire.frames import INLINE_LIMIT, frame
@@ -142,12 +145,14 @@ class Answerer:
         view = self._signed_catalog.view()
         opening = [self._head(view, ask)]
         proof, wanted = b"", list[bytes]()
+        access = access_of(view, request[GRANT]) if view.restrictions else None
         if ask.files or ask.prove:
-            proof, wanted = await self._prove(view, ask)
-            opening.append(frame(frames.PROOF, proof))
+            proof, wanted = await self._prove(view, ask, access)
+            opening += [frame(frames.PROOF, proof)] if proof else []
         for digest in ask.blobs:
             size = self._guarded.size(view, digest, ask.known.version)
-            if size is not None and size <= INLINE_LIMIT:
+            is_small = size is not None and size <= INLINE_LIMIT
+            if is_small and not (access and not may_fetch(view, access, digest)):
                 wanted.append(digest)
         digests, version = list(dict.fromkeys(wanted)), view.version
         del view, proof  # a slow reader must not keep a version of the catalog open
@@ -178,8 +183,13 @@ class Answerer:
         if lacking:
             await self._service.send_fetched(body_writer, version, lacking)
 
-    async def _prove(self, view: View, ask: Ask) -> tuple[bytes, list[bytes]]:
-        """The encoded proof, and the digests of the files that go with it."""
+    async def _prove(
+        self, view: View, ask: Ask, access: ReadAccess | None
+    ) -> tuple[bytes, list[bytes]]:
+        """The encoded proof, and the digests of the files that go with it.
+
+        Neither, if it would show a name that the caller may not read. The beat tells it why.
+        """
 
         def unchanged(prefix: bytes) -> bool:
             have = ask.have.get(prefix)
@@ -189,6 +199,8 @@ class Answerer:
         found = await self._branches.of(view, ask.files + needed)
         if ask.recheck:
             self._branches.check(view, ask.files + needed, found)
+        if access and access.is_limited and not may_show(access, ask.files + needed, found):
+            return b"", []
         files, others = found[: len(ask.files)], found[len(ask.files) :]
         made = dict(zip(needed, others, strict=True))
         branches = [proved.branch for proved in files]

@@ -121,7 +121,7 @@ class Front:
         server.route("POST", messages.FEED, "node", server.while_allowed(self._feed))
         server.route("GET", messages.RELAYING, "node", self._relaying)
         server.route("GET", REPLICAS, "read", partial(serve_replicas, signed_catalog, lambda: None))
-        relay = Relay(lambda: listed(signed_catalog, "intake"), caller)
+        relay = Relay(lambda: listed(signed_catalog, "intake"), caller, signed_catalog.view)
         server.route("POST", WANT, "read", relay.serve)
         server.route("POST", QUERY, "read", relay.serve_query)
         server.route("POST", ANNOUNCE, "read", partial(serve_announce, guarded, fills, access_log))

@@ -26,10 +26,11 @@ MAX_PROOF_BYTES = frames.LIMITS[frames.PROOF] - (2 << 20)
 TURN_SECONDS = 0.02  # of making branches, before beats and other requests get a turn
 
 
-class Proved(msgspec.Struct, frozen=True, gc=False):
+class Proved(msgspec.Struct, gc=False):
     branch: msgspec.Raw
     files: tuple[bytes, ...]  # the digests of the small allowed files under the prefix
     denied: str = ""  # why it has no allowed file of any size, for the metrics
+    names: tuple[str, ...] | None = None  # that it shows, once a limited token has asked for it
 
 
 class ProofCache:

@@ -7,11 +7,13 @@ from contextlib import suppress
 from aiohttp import web
 from msgspec.structs import replace
 
+from keelmirror.catalog.view import View
 from keelmirror.config import Peer
 from keelmirror.ecosystems.linked import is_tag
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import UsageError
-from keelmirror.node.server import read_message, start_stream
+from keelmirror.node.restrictions import require_readable
+from keelmirror.node.server import GRANT, read_message, read_targets, start_stream
 from keelmirror.wire.calls import NODE_FAILURES, describe
 from keelmirror.wire.frames import END, frame, read_frames
 from keelmirror.wire.http import Caller
@@ -36,8 +38,10 @@ SILENT_SECONDS = 120
 
 
 class Relay:
-    def __init__(self, intakes: Callable[[], Sequence[Peer]], caller: Caller) -> None:
-        self._intakes, self._caller = intakes, caller
+    def __init__(
+        self, intakes: Callable[[], Sequence[Peer]], caller: Caller, view: Callable[[], View]
+    ) -> None:
+        self._intakes, self._caller, self._view = intakes, caller, view
         self._running, self._queries = 0, asyncio.Semaphore(MAX_QUERIES)
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
@@ -55,6 +59,8 @@ class Relay:
             raise web.HTTPTooManyRequests(text="too many queries wait for intake")
         async with self._queries:
             query = await read_message(request, UpstreamQuery, MAX_QUERY)
+            if self._view().restrictions:
+                require_readable(self._view(), request[GRANT], read_targets(query.subjects))
             trouble, said = "this cluster has no intake node", b""
             for peer in self._intakes():
                 try:

@@ -9,7 +9,8 @@ from aiohttp import web
 
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target
-from keelmirror.node.server import Server, read_message, reply
+from keelmirror.node.restrictions import view_for
+from keelmirror.node.server import GRANT, Server, read_message, reply
 from keelmirror.node.stops import is_published_here
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry
@@ -33,7 +34,8 @@ def add_search_route(server: Server) -> None:
         waiting += 1
         try:
             async with turn:
-                return reply(await find_projects(server.signed_catalog.view(), query))
+                view = view_for(server.signed_catalog.view(), request[GRANT])
+                return reply(await find_projects(view, query))
         finally:
             waiting -= 1
 

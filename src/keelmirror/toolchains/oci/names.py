@@ -30,7 +30,8 @@ async def repository(exchange: Exchange, name: str = "") -> Repository:
     except KeelError as error:
         raise OciProblem(400, "NAME_INVALID", error) from None
     host, _, rest = name.partition("/")
-    return Repository(Target(OCI.name, name), bool(rest) and host in hosts)
+    await exchange.require_readable(project := Target(OCI.name, name))
+    return Repository(project, bool(rest) and host in hosts)
 
 
 async def _upstream_hosts(exchange: Exchange, sought: str) -> set[str]:

@@ -147,6 +147,9 @@ class Exchange(Protocol):
     def in_background(self, work: "Callable[[AgentServices], Awaitable[object]]") -> None:
         """For fetching ahead. Its failure is ignored."""
 
+    async def require_readable(self, *targets: Target) -> None:
+        """Raises Refused unless a gateway's caller may read them. Only `client` does not ask."""
+
     async def require(self, target: Target) -> list[Entry]:
         """The files of a release. Raises its refusal, if there is one."""
 

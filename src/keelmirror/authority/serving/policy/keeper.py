@@ -22,6 +22,7 @@ from keelmirror.authority.rules.steps import Add, Edit, JudgeStep, Step, WaiveSt
 from keelmirror.authority.serving.policy.reading import LicenseReader
 from keelmirror.ecosystems.licenses import speaks_for_release
 from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.node.restrictions import access_of, may_ask
 from keelmirror.node.server import GRANT, read_message, reply
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import RELEASE_BYTES, Entry, HoldStatus, Leaf, State, decode_leaves
@@ -225,6 +226,8 @@ class PolicyKeeper:
         start = _passes(plan := sequencer.plan())[1].start
         share = 1 if start is None else int.from_bytes(start[:2]) / 2**16
         waivers = sorted(self._saved_waivers(), key=lambda it: it.target)
+        if (access := access_of(plan.view, grant)).is_limited:
+            waivers = [it for it in waivers if may_ask(plan.view, access, parse_target(it.target))]
         policy, unread = rules.applied(plan).policy, len(self._unread)
         return reply(PolicyState(policy, waivers, share, unread, plan.view.version, job.index))
 

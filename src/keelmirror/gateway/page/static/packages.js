@@ -11,7 +11,7 @@ const UPSTREAMS = ["npm", "pypi", "cargo", "golang", "maven"];
 const pill = (state) => make(`span.pill.${TONES[state] ?? "warn"}`, state);
 const link = (target, text) => make("a", { href: href({ target }) }, make("code", text));
 
-export function projectsView({ rows, next }, { text, ecosystem, own, after }, ecosystems) {
+export function projectsView({ rows, next, limited }, { text, ecosystem, own, after }, ecosystems) {
   const asked = { text, ecosystem, own };
   const row = (it) => [link(it.target, it.name), it.ecosystem, it.own ? "published here" : "upstream"];
   // Only a click sends a name upstream, since what is typed may be a private one.
@@ -23,7 +23,7 @@ export function projectsView({ rows, next }, { text, ecosystem, own, after }, ec
       ["", ...ecosystems].map((it) => choice(it || "all", it === (ecosystem ?? ""), { ...asked, ecosystem: it })),
       choice("Only those published here", Boolean(own), { ...asked, own: !own && "true" }),
     ),
-    rows.length ? table(["Package", "Kind", "Source"], rows.map(row)) : make("p", next ? "None so far. The next page goes on looking." : "The catalog has no such package."),
+    rows.length ? table(["Package", "Kind", "Source"], rows.map(row)) : make("p", next ? "None so far. The next page goes on looking." : limited ? "Some names are restricted. You may read no such package." : "The catalog has no such package."),
     make("nav.pager", { "aria-label": "Pages" }, after && make("a", { href: href(asked) }, "First"), next && make("a", { href: href({ ...asked, after: next }) }, "Next")),
     text && !own && make("p.remark", "A public package enters the catalog when it is first asked for. Look this very name up in:", elsewhere),
   );

@@ -1,0 +1,103 @@
+"""`keel restrict`."""
+
+from collections.abc import Sequence
+from contextlib import nullcontext
+from pathlib import Path
+
+import click
+
+from keelmirror.cli.listing import PREFIXES, name_prefix
+from keelmirror.cli.options import dir_option, json_option, timeout_option
+from keelmirror.cli.report import finish, table
+from keelmirror.cli.token import admin_config
+from keelmirror.cluster.deployment import Deployment
+from keelmirror.cluster.operations import Operator, operating
+from keelmirror.cluster.tokens import Tokens, in_force, name_unknown
+from keelmirror.errors import KeelError, UsageError
+from keelmirror.trust.restrictions import Restrictions, holder_of
+from keelmirror.trust.tokens import Grant
+
+Holders = dict[str, Grant]  # the tokens in force, as Restrictions names them
+
+
+@click.command(epilog=PREFIXES)
+@click.argument("texts", metavar="[PREFIX]...", nargs=-1)
+@click.option("--allow", metavar="NAME", multiple=True, help="Let this token read it.")
+@click.option("--disallow", metavar="NAME", multiple=True, help="Take back an --allow.")
+@click.option("--lift", is_flag=True, help="Open it to every token again.")
+@dir_option
+@json_option
+@timeout_option
+def restrict(
+    texts: Sequence[str],
+    allow: Sequence[str],
+    disallow: Sequence[str],
+    lift: bool,
+    folder: Path,
+    as_json: bool,
+    timeout: float,
+) -> None:
+    """Let only chosen tokens read the names below a PREFIX. Alone, it lists those prefixes.
+
+    A NAME is one of `keel token list`. `keel token issue --read` gives a new token the right.
+    """
+    prefixes = sorted({*map(name_prefix, texts)})
+    if (allow or disallow or lift) and not prefixes:
+        raise UsageError("name a prefix, such as npm/@acme/pay-")
+    if (lift and (allow or disallow)) or {*allow} & {*disallow}:
+        raise UsageError("--allow, --disallow and --lift contradict each other")
+    admin = admin_config(folder)
+    tokens = Tokens(admin or Deployment(folder).client_config(admin=True), timeout)
+    saving: Tokens | Operator
+    with nullcontext(tokens) if admin else operating(folder, None, timeout) as saving:
+        holders = {
+            holder_of(it, each.name): each
+            for it, each in tokens.grants().items()
+            if in_force([each])
+        }
+        after = saving.restrictions()
+        if (lift or disallow) and (unknown := {*prefixes} - after.keys()):
+            raise KeelError(f"{min(unknown)} is not among the prefixes that `keel restrict` lists")
+        for prefix in prefixes:
+            allowed = {*after.pop(prefix, ()), *_named(holders, allow)} & holders.keys()
+            if not lift:
+                after[prefix] = tuple(sorted(allowed - _named(holders, disallow)))
+        _check_disallowed(prefixes, holders, disallow)
+        if prefixes:  # also if nothing has changed, since an earlier try may not have spread
+            saving.set_restrictions(after := dict(sorted(after.items())))
+    _show(after, holders, as_json)
+
+
+def _named(holders: Holders, names: Sequence[str]) -> set[str]:
+    if unknown := {*names} - {it.name for it in holders.values()}:
+        raise name_unknown(min(unknown))
+    return {holder for holder, grant in holders.items() if grant.name in names}
+
+
+def _check_disallowed(prefixes: Sequence[str], holders: Holders, names: Sequence[str]) -> None:
+    for grant in (holders[it] for it in _named(holders, names)):
+        if (
+            any(it.startswith(prefix) for it in grant.reads for prefix in prefixes)
+            or grant.reads_all
+        ):
+            raise KeelError(
+                f"nothing has changed: the token {grant.name} was issued with that right"
+                f"\nnext: end it with `keel token withdraw {grant.name}`"
+            )
+
+
+def _show(restrictions: Restrictions, holders: Holders, as_json: bool) -> None:
+    def readers(prefix: str) -> list[str]:
+        names = [holders[it].name for it in restrictions[prefix] if it in holders]
+        for grant in holders.values():
+            opened = (it for it in grant.reads if it.startswith(prefix))
+            for it in opened:
+                if max(filter(it.startswith, restrictions), key=len) == prefix:
+                    names.append(grant.name if it == prefix else f"{grant.name} (only {it})")
+        return sorted({*names})
+
+    found = {it: readers(it) for it in restrictions}
+    rows = [[prefix, ", ".join(names) or "only admins"] for prefix, names in found.items()]
+    lines = table([["RESTRICTED", "READ BY"], *rows]) if rows else ["Nothing is restricted."]
+    fields = [{"prefix": prefix, "readers": names} for prefix, names in found.items()]
+    finish(as_json, {"restricted": fields}, *lines)

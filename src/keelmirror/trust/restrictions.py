@@ -1,0 +1,66 @@
+"""The one answer to "may this token read this name?". See spec/restricted.md."""
+
+from typing import NamedTuple, Protocol
+
+import msgspec
+
+RESTRICTED_SETTING = "restricted"  # Restrictions, as JSON. From format 6
+EVERY_PREFIX = "*"  # the right of admins and nodes
+ANY_NAME = "*"  # stands for names that may be any, so it takes the right to read all
+FLEET = "client"  # allowed by name, so that its replacement keeps its rights
+
+# Each restricted start of `ecosystem/project`, with the ids of the tokens that `--allow` named.
+Restrictions = dict[str, tuple[str, ...]]
+
+
+class Named(Protocol):
+    @property
+    def ecosystem(self) -> str: ...
+
+    @property
+    def project(self) -> str: ...
+
+
+def name_of(package: Named) -> str:
+    return f"{package.ecosystem}/{package.project}"
+
+
+def holder_of(token_id: str, name: str) -> str:
+    """How Restrictions names a token. A later one of the same name does not get its rights."""
+    return FLEET if name == FLEET else token_id
+
+
+class ReadAccess(NamedTuple):
+    """What one token may read. Tokens with equal ones get equal answers."""
+
+    restricted: tuple[str, ...] = ()
+    rights: tuple[str, ...] = ()
+
+    @property
+    def is_limited(self) -> bool:
+        return not (EVERY_PREFIX in self.rights or {*self.restricted} <= {*self.rights})
+
+    def is_restricted(self, name: str) -> bool:
+        return name.startswith(self.restricted)
+
+    def may_read(self, name: str) -> bool:
+        """`name` is `ecosystem/project`, in normal form. It takes a right that is at least as long
+        as the longest restricted prefix of the name.
+        """
+        if name == ANY_NAME:
+            return not self.is_limited
+        if not self.is_restricted(name) or EVERY_PREFIX in self.rights:
+            return True
+        longest = max(len(it) for it in self.restricted if name.startswith(it))
+        return any(len(it) >= longest and name.startswith(it) for it in self.rights)
+
+    def closes(self, prefix: str) -> bool:
+        """Whether it may read no name that starts so."""
+        return not (self.may_read(prefix) or any(it.startswith(prefix) for it in self.rights))
+
+
+UNRESTRICTED = ReadAccess()
+
+
+def read_restrictions(setting: bytes | None) -> Restrictions:
+    return msgspec.json.decode(setting or b"{}", type=Restrictions)
