@@ -6,7 +6,7 @@
 |---|---|
 | Files that were copied or exported before the stop | The result names no source. Its files could be compared with the stopped image's, but the repaired build of the same sources shares nearly all of them, so that would refuse the fix. A second engineer agreed |
 | A copy that does not pass `bin/podman` or `bin/docker`: by Compose, `buildx bake`, Buildah, the API, or the program's own path | The runtimes call no hook when they read an image |
-| A build whose sources the wrapper does not read: a remote context, an archive, a named pipe, `ONBUILD`, `--build-arg-file` | Not built |
+| A build whose sources the wrapper does not read: a remote context, an archive, a named pipe or `ONBUILD` | Not built |
 | In those builds, a step of BuildKit outside Docker's `overlay2` store, and its cache | Its bundle names no image. Refusing those steps would end every such build, so only `--strict` does |
 | The later containers of a Kata pod, if containerd 2 finds version 3 of the task API in the shim | containerd then sends them to the running shim, and starts no program. We read that in its `shim_manager.go`, and could not try it |
 

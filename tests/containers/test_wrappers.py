@@ -64,8 +64,15 @@ def test_nothing_is_copied_out_of_a_stopped_image_and_nothing_is_destroyed(node)
     def staged(base):
         return f"FROM {base} AS source\nFROM {good}\nCOPY --from=source /text /text"
 
+    (arguments := node.host.folder / "arguments").write_text(f"# the source\nSOURCE={bad}\n")
+    by_argument = f"ARG SOURCE={good}\n" + staged("$SOURCE")
+    assert build(node, "named", by_argument).returncode == 0
     node.cluster.keel("hold", digest, "--reason=a doubt")
     for done in (
+        *(
+            node.host.podman("build", *it, node.host.folder / "named", code=None)
+            for it in (("--build-arg", f"SOURCE={bad}"), ("--build-arg-file", arguments))
+        ),
         build(node, "direct", direct),
         build(node, "staged", staged("child")),
         node.host.podman("build", "-f", "-", node.host.folder / "direct", input=direct, code=1),

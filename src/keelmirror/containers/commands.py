@@ -72,7 +72,9 @@ class Command:
         def last(option: str) -> str:
             return ["", *self._values(option)][-1]
 
-        given = (it.partition("=") for it in self._values("--build-arg"))
+        files = map(_start_of, self._values("--build-arg-file"))
+        lines = (it for data in files for it in os.fsdecode(data).splitlines())
+        given = (it.partition("=") for it in (*lines, *self._values("--build-arg")))
         arguments = {
             name: value if has_value else os.environ[name]
             for name, has_value, value in given
@@ -101,15 +103,8 @@ class Command:
             paths = (f"{context}/{it}" for it in usual)
             is_remote = context == "." and "." not in plain and any("://" in it for it in plain)
             names = ["-"] if context == "-" else [*filter(os.path.isfile, paths)][: not is_remote]
-        texts = []
-        for name in names:
-            if name == "-":
-                texts.append(_peek_at_input())
-                continue
-            path = name if os.path.exists(name) else f"{context}/{name}"
-            if os.path.isfile(path):  # reading a pipe would leave nothing for the program
-                with suppress(OSError), open(path, "rb") as file:
-                    texts.append(file.read(MAX_FILE_BYTES))
+        paths = (it if it == "-" or os.path.exists(it) else f"{context}/{it}" for it in names)
+        texts = (_peek_at_input() if it == "-" else _start_of(it) for it in paths)
         return b"\n".join(texts).decode("utf-8-sig", "replace")
 
     def _values(self, *options: str) -> list[str]:
@@ -144,6 +139,13 @@ def _after_options(arguments: list[str], at: int) -> int:
 
 def _is_of_files(output: str) -> bool:
     return "type=" not in output or bool({"type=local", "type=tar"} & {*output.split(",")})
+
+
+def _start_of(path: str) -> bytes:
+    if os.path.isfile(path):  # reading a pipe would leave nothing for the program
+        with suppress(OSError), open(path, "rb") as file:
+            return file.read(MAX_FILE_BYTES)
+    return b""
 
 
 def _peek_at_input() -> bytes:
