@@ -20,24 +20,25 @@ import click
 
 from bench.compare.fetching import KEEL
 from bench.compare.measure import cpu_seconds
-from bench.compare.projects import QUIET, Projects
+from bench.compare.projects import QUIET, Projects, registry_variables
 from bench.trees import Snapshot, differences, snapshot
 from keelmirror.agent.base import control
 from keelmirror.errors import KeelError
 from tests.support.cluster import run
-from tests.support.tools import PROGRAMS, VENV
+from tests.support.tools import POETRY, PROGRAMS, VENV
 
 Command = Sequence[str | Path]
 
 
 class Peer(NamedTuple):
     command: Command
-    lockfile_of: str  # the installer whose project keel installs, and whose tree it must make
+    lockfile_of: str  # the installer whose project `keel install` takes and must equal, if any
     options: Command  # of `keel install`
     ecosystem: str
 
 
 _PIP = VENV / "bin/pip", "--python", ".venv", "install", "-q", "--disable-pip-version-check"
+_YARN1 = PROGRAMS["yarn1"]["yarn"], "install"
 NO_SCRIPTS, _PINS = "--ignore-scripts", ("-r", "requirements.txt")
 PEERS = {
     "npm": Peer(["npm", "ci", *QUIET], "npm", [NO_SCRIPTS], "npm"),
@@ -50,6 +51,9 @@ PEERS = {
     ),
     "uv": Peer([VENV / "bin/uv", "sync", "--frozen"], "uv", [], "pypi"),
     "pip": Peer([*_PIP, *_PINS], "pip", _PINS, "pypi"),
+    "yarn1": Peer([*_YARN1, "--frozen-lockfile", "--ignore-engines", NO_SCRIPTS], "", [], "npm"),
+    "yarn4": Peer([PROGRAMS["yarn4"]["yarn"], "install", "--immutable"], "", [], "npm"),
+    "poetry": Peer([POETRY, "install", "-q"], "", [], "pypi"),
 }
 # What names the project's folder, the time or the installer, so that only its presence can count.
 _VARIES = re.compile(
@@ -124,6 +128,11 @@ class Machines:
                 self._timed(maker := next(ways_of(way.project)), home, "tree")
                 self._check(maker, home / "tree")
                 peers.add(way.project)
+            if way.name == "keel run" and not PEERS[way.against].lockfile_of:
+                try:
+                    self._timed(way, home, "first")
+                finally:
+                    self._stop_agent(way, home)
             if way.name == "keel install":
                 try:
                     self._timed(way._replace(command=[*way.command, "--no-agent"]), home, "first")
@@ -163,9 +172,7 @@ class Machines:
         env, url = self.env | {"HOME": str(home), "PIP_CONFIG_FILE": os.devnull}, self.registry
         if not way.is_peer:
             return env | self.keel_env
-        env |= {f"{it}_config_registry": url for it in ("npm", "pnpm")}
-        env |= dict.fromkeys(("PIP_INDEX_URL", "UV_DEFAULT_INDEX"), f"{url}/simple")
-        return env | {"BUN_CONFIG_REGISTRY": url}
+        return env | registry_variables(url)
 
     def _stop_agent(self, way: Way, home: Path) -> None:
         if not way.is_peer:
@@ -178,7 +185,7 @@ class Machines:
 
     def _set_up(self, way: Way, project: Path) -> None:
         self.projects.copy(way.project, project, self.registry * way.is_peer)
-        if way.project == "pip":
+        if way.project in ("pip", "poetry"):
             run([sys.executable, "-m", "venv", "--without-pip", project / ".venv"])
         if way.project == "npm" and self.approves:
             places = json.loads((project / "package-lock.json").read_text())["packages"]
@@ -225,10 +232,12 @@ def ways_of(
 ) -> Iterator[Way]:
     peer = PEERS[name]
     yield Way(name, name, name, peer.command)
-    yield (ours := Way(name, "keel install", peer.lockfile_of, [KEEL, "install", *peer.options]))
-    if no_agent:
+    ours = Way(name, "keel install", peer.lockfile_of, [KEEL, "install", *peer.options])
+    if ours.project:
+        yield ours
+    if ours.project and no_agent:
         yield ours._replace(name="agent stopped", stops_agent=True)
-    if other:
+    if ours.project and other:
         yield ours._replace(name="other", command=[other, *ours.command[1:]])
     if wrapped:
         yield Way(name, "keel run", name, [KEEL, "run", "--", *peer.command])

@@ -31,6 +31,7 @@ from keelmirror.cluster.local import local_url
 from keelmirror.errors import KeelError
 from tests.support.tools import VENV, js_path
 
+USUAL = [name for name, it in PEERS.items() if it.lockfile_of]  # the others need --wrapped
 DOWNLOADS = 4  # projects at a time
 WORKERS = 4  # of nginx, and as a rule of the mirror
 Results = dict[tuple[str, str], Sequence[Times]]  # by installer and way, round by round
@@ -93,7 +94,7 @@ class Comparison:
         if tls:
             extra = NGINX_TLS.format(cluster.node_config("mirror-0").certificate)
             (ca := folder / "ca.pem").write_text(cluster.deployment.record.ca)
-            trusting = "NODE_EXTRA_CA_CERTS", "SSL_CERT_FILE", "PIP_CERT"
+            trusting = "NODE_EXTRA_CA_CERTS", "SSL_CERT_FILE", "PIP_CERT", "REQUESTS_CA_BUNDLE"
             env |= dict.fromkeys(trusting, str(ca))
         nginx = projects.registry.nginx(folder / "nginx", extra, workers=WORKERS, listen=listen)
 
@@ -112,7 +113,7 @@ class Comparison:
 
 
 @click.command()
-@click.option("--against", "names", type=click.Choice(list(PEERS)), multiple=True, default=[*PEERS])
+@click.option("--against", "names", type=click.Choice(list(PEERS)), multiple=True, default=USUAL)
 @click.option("--size", type=click.Choice(list(NPM_PACKAGES)), default="large")
 @click.option(
     "--real",
@@ -152,7 +153,10 @@ def install(
     with ThreadPoolExecutor(DOWNLOADS) as pool:
         names = (name for name in SOURCES if name in wanted)
         projects: list[Projects] = [*pool.map(partial(RealProject, comparison.data), names)]
-    projects = projects or [ComposedProjects(comparison.data, size)]
+    if not projects:
+        projects.append(composed := ComposedProjects(comparison.data, size))
+        for name in comparison.names:
+            composed.lock_for(name)
     if download_only:
         return
     compileall.compile_dir(Path(keelmirror.__file__).parent, quiet=1)  # as installing it does

@@ -6,16 +6,18 @@ lock against that copy, so that all of them install the same versions.
 
 import json
 import os
+import re
 import shutil
 import sys
 from hashlib import sha256
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import click
 
 from bench.compare.static_registry import FILES, INDEX, NPM, StaticRegistry, npm_packages
 from tests.support.cluster import run
-from tests.support.tools import PROGRAMS, VENV, js_path
+from tests.support.tools import POETRY, PROGRAMS, VENV, js_path
 
 NPM_PACKAGES = {
     "tiny": "express@4.21.2",
@@ -41,7 +43,40 @@ WHEELS = {
 QUIET = ("--ignore-scripts", "--no-audit", "--no-fund", "--no-update-notifier", "--loglevel=error")
 # pnpm would otherwise ask the registry for every package's date, even with a lockfile.
 _PNPM_SETTINGS = "minimumReleaseAge: 0\ntrustLockfile: true\nupdateNotifier: false\n"
-_LOCKFILES = "package-lock.json", "pnpm-lock.yaml", "bun.lock", "uv.lock"
+_LOCKFILES = "package-lock.json", "pnpm-lock.yaml", "bun.lock", "uv.lock", "yarn.lock"
+_YARN_SETTINGS = "nodeLinker: node-modules\nenableTelemetry: false\nenableScripts: false\n"
+_POETRY = "[tool.poetry]\npackage-mode = false\n"
+_POETRYS_ENTRY = """[[package]]
+name = "{}"
+version = "{}"
+optional = false
+python-versions = "*"
+groups = ["main"]
+files = [{{file = "{}", hash = "sha256:{}"}}]
+
+"""
+_POETRYS_END = '[metadata]\nlock-version = "2.1"\npython-versions = "*"\ncontent-hash = "0"\n'
+_POETRYS_HASH = "from poetry.factory import Factory; print(Factory().create_poetry().locker._get_content_hash())"
+
+
+def registry_variables(url: str) -> dict[str, str]:
+    """Those that lead every installer but Poetry to a registry."""
+    names = "npm_config_registry", "pnpm_config_registry", "BUN_CONFIG_REGISTRY"
+    env = dict.fromkeys((*names, "YARN_NPM_REGISTRY_SERVER"), url)
+    env |= dict.fromkeys(("PIP_INDEX_URL", "UV_DEFAULT_INDEX"), f"{url}/simple")
+    return env | {"YARN_UNSAFE_HTTP_WHITELIST": "127.0.0.1"}
+
+
+def _name_source(project: Path, registry: str) -> None:
+    """Poetry has its source in both files, and in the hash that ties them. PyPI is not named."""
+    text, url = (lockfile := project / "poetry.lock").read_text(), f'url = "{registry}/simple"\n'
+    if registry:
+        with (project / "pyproject.toml").open("a") as manifest:
+            manifest.write(f'[[tool.poetry.source]]\nname = "static"\n{url}')
+        source = f'[package.source]\ntype = "legacy"\nreference = "static"\n{url}'
+        text = text.replace("}]\n", f"}}]\n{source}")
+    found = run([POETRY.with_name("python"), "-c", _POETRYS_HASH], cwd=project).stdout.strip()
+    lockfile.write_text(re.sub(r'(?<=content-hash = ")\w+', found, text))
 
 
 class Projects:
@@ -67,6 +102,8 @@ class Projects:
                 for public in (NPM, INDEX, FILES):
                     text = text.replace(public, registry)
                 lockfile.write_text(text)
+        if installer == "poetry":
+            _name_source(to, registry)
 
     def _build(self, work: Path) -> None:
         raise NotImplementedError
@@ -74,6 +111,56 @@ class Projects:
 
 class ComposedProjects(Projects):
     """The same packages for every installer, with no scripts or sources of a project's own."""
+
+    def lock_for(self, installer: str) -> None:
+        """Yarn's and Poetry's projects are made on first use."""
+        if (self.folder / installer).exists():
+            return
+        with TemporaryDirectory(dir=self.folder) as name:
+            (project := (work := Path(name)) / "project").mkdir()
+            if installer == "poetry":
+                self._lock_for_poetry(project)
+            else:
+                env = {"PATH": js_path(work / "bin"), "HOME": name}
+                with self.registry.nginx(work / "nginx") as nginx:
+                    self._lock_for_yarn(installer, project, env, nginx.url)
+            project.rename(self.folder / installer)
+
+    def _lock_for_poetry(self, project: Path) -> None:
+        """Poetry itself would want the wheels of every platform."""
+        text = (self.folder / "uv/pyproject.toml").read_text().partition("[tool.uv]")[0]
+        (project / "pyproject.toml").write_text(text + _POETRY)
+        entries = (
+            _POETRYS_ENTRY.format(
+                *it.name.split("-")[:2], it.name, sha256(it.read_bytes()).hexdigest()
+            )
+            for it in self.registry.archives("pypi")
+        )
+        (project / "poetry.lock").write_text("".join(entries) + _POETRYS_END)
+
+    def _lock_for_yarn(self, yarn: str, project: Path, env: dict[str, str], url: str) -> None:
+        """Yarn also takes the packages of other platforms."""
+        locked, cache = (
+            npm_packages(self.folder / "npm/package-lock.json"),
+            project.parent / "cache",
+        )
+        names = {it.name for it in locked if not (self.registry.root / it.path).exists()}
+        if others := [it for it in locked if it.name in names]:
+            add = "npm", "cache", "add", "--cache", cache
+            releases = (f"{it.name}@{it.version}" for it in others)
+            run([*add, *releases], env=os.environ | {"PATH": env["PATH"]}, timeout=600)
+            self.registry.add_tarballs(others, cache, url)
+        self.registry.move_to(url)
+        shutil.copy(self.folder / "npm/package.json", project)
+        options = ["--ignore-scripts", "--ignore-engines", f"--registry={url}"]
+        if yarn == "yarn4":
+            (project / ".yarnrc.yml").write_text(_YARN_SETTINGS)
+            options = ["--mode=update-lockfile"]
+        command = ["node", PROGRAMS[yarn]["yarn"], "install", *options]
+        run(command, cwd=project, env=env | registry_variables(url), timeout=600)
+        (lockfile := project / "yarn.lock").write_text(lockfile.read_text().replace(url, NPM))
+        for made in ("node_modules", ".yarn"):
+            shutil.rmtree(project / made, ignore_errors=True)
 
     def _build(self, work: Path) -> None:
         packages, wheels = NPM_PACKAGES[self.name].split(), WHEELS[self.name].split()

@@ -107,6 +107,14 @@ class StaticRegistry:
             page = {"name": name, "versions": each, "dist-tags": {}, "time": times}
             (self.root / name / "index.json").write_text(json.dumps(page))
 
+    def move_to(self, url: str) -> None:
+        """Have npm's pages list the files under this address."""
+        for path in self.root.rglob("index.json"):
+            page = json.loads(path.read_text())
+            for version, it in page["versions"].items():
+                it["dist"]["tarball"] = f"{url}/{Locked(page['name'], version, '').path}"
+            path.write_text(json.dumps(page))
+
     def list_python_files(self) -> None:
         """Write the index's pages for the wheels and sdists that are in the folder."""
         links = defaultdict(list)
