@@ -274,3 +274,26 @@ def test_an_audit_by_the_older_protocol_passes_until_a_package_is_revoked(js):
     js.trial.revoke()
     result = js.trial.run(js.program, "audit", code=None)
     assert result.returncode and "critical" in result.stdout and "steals" in result.stdout
+
+
+_COUNTING = """
+const tls = require("tls"), {connect} = tls;
+tls.connect = (...given) => (require("fs").appendFileSync(process.env.COUNT, "."), connect(...given));
+"""
+
+
+@pytest.mark.parametrize("yarn", ["yarn1", "yarn4", "yarn1, then the project's yarn4"])
+def test_yarn_keeps_its_connection_and_its_scripts_see_nothing_of_that(trial, yarn):
+    (js := Js(trial, yarn[:5])).configure(None)
+    names = [f"{js.name}x{number}" for number in range(6)]
+    trial.publish(*(npm_tarball(trial.dist, it) for it in names))
+    js.manifest(dict.fromkeys(names, "1.0.0"), scripts={"postinstall": "env >seen"})
+    if "," in yarn:
+        js.write(".yarnrc.yml", {"yarnPath": str(JS_INSTALLERS["yarn4"]["yarn"])})
+        js.lockfile.touch()
+    own, count = f"--require {js.write('counting.cjs', _COUNTING)}", trial.folder / "count"
+    env = {"NODE_OPTIONS": own, "COUNT": str(count), "YARN_NETWORK_CONCURRENCY": "1"}
+    trial.run(*js.install, env=env)
+    assert all(map(js.versions, names)) and 0 < len(count.read_text()) < len(names)
+    seen = (js.project / "seen").read_text()
+    assert f"NODE_OPTIONS={own}\n" in seen and "KEEL_OWN_NODE" not in seen

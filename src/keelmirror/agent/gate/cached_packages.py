@@ -20,7 +20,7 @@ from keelmirror.toolchains.npm.installers.bun_links import COPIED, packages_in
 from keelmirror.toolchains.scan.unpacked import Unpacked, unpacked_in
 
 _REMEMBERED, _MOST_AT_ONCE = 100_000, 5000
-_HASHES = re.compile(r"(-[0-9a-f]{40})?(-integrity)?$")
+_HASHES = re.compile(r"(-[0-9a-f]{40}|-undefined)?(-integrity)?$")
 
 
 class CacheJudge:

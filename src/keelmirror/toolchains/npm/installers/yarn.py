@@ -153,6 +153,9 @@ class Yarn(JsInstaller, NeedsProxy):
             # Yarn 1 would parse it for each package, which takes 17 ms. Node does so once.
             plan.env |= spelled_once(call.env, {_CA_FILE: "", "npm_config_ca": ""})
             plan.env[MORE_CAS] = bundle
+        if self.installs(call):
+            plan.env |= _preloading("kept_tunnels.cjs", call.env)
+            plan.env["KEEL_YARN_HANDS_OVER"] = setting("YARN_YARN_PATH", "yarnPath") or None
         if setting("YARN_NM_MODE", "nmMode") == "hardlinks-global":
             plan.env["YARN_NM_MODE"] = "hardlinks-local"  # or an edit would reach other projects
         with suppress(*READ_ERRORS):
@@ -202,10 +205,15 @@ def _is_production(call: Invocation) -> bool:
 async def _hide_development(agent: AgentServices, *, plan: Plan, call: Invocation) -> list[Holding]:
     classic = [it for it in plan.locked if _is_classic(it.path)]
     if await agent.stopped(classic):
-        own, script = call.env.get("NODE_OPTIONS", ""), Path(__file__).with_name("without_dev.cjs")
-        option = f"--require {json.dumps(str(script), ensure_ascii=False)}"
-        plan.env |= {"NODE_OPTIONS": f"{option} {own}", "KEEL_OWN_NODE_OPTIONS": own}
+        plan.env |= _preloading("without_dev.cjs", call.env)
     return []
+
+
+def _preloading(script: str, env: Mapping[str, str]) -> Changes:
+    """The script puts the user's own options back, for the programs that Yarn starts."""
+    own, path = env.get("NODE_OPTIONS", ""), Path(__file__).with_name(script)
+    option = f"--require {json.dumps(str(path), ensure_ascii=False)}"
+    return {"NODE_OPTIONS": f"{option} {own}", "KEEL_OWN_NODE_OPTIONS": own}
 
 
 def _setting(env: Mapping[str, str], cwd: Path, variable: str, key: str) -> str:
