@@ -21,8 +21,10 @@ MAX_DEPTH = 500
 # The library bounds brackets and aliases, but would follow indentation until its stack ran out.
 _INDENTED = re.compile(rf"[\n\r] {{{MAX_INDENT}}}\s*+\S")
 _COMPACT = re.compile(r"[-?:][ \t]++(?:[-?:][ \t]++){100}")
-_JSON_EXTRAS = re.compile(r'("(?:[^"\\]++|\\.)*+"?)|//.*|/\*(?s:.*?)(?:\*/|\Z)')
-_TRAILING_COMMA = re.compile(r'("(?:[^"\\]++|\\.)*+"?)|,(?=\s*+[\]}])')
+_STRING = r'"(?:[^"\\]++|\\.)*+"?'
+# Their groups take all that stays until the next that goes, since each match costs a call.
+_JSON_EXTRAS = re.compile(rf'((?:[^"/]++|{_STRING})++)|//.*|/\*(?s:.*?)(?:\*/|\Z)')
+_TRAILING_COMMA = re.compile(rf'((?:[^",]++|{_STRING}|,(?!\s*+[\]}}]))++)|,')
 _CONFLICT = re.compile(r"\n([<|=>])\1{6}.*")
 
 
