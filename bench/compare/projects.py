@@ -56,7 +56,10 @@ files = [{{file = "{}", hash = "sha256:{}"}}]
 
 """
 _POETRYS_END = '[metadata]\nlock-version = "2.1"\npython-versions = "*"\ncontent-hash = "0"\n'
-_POETRYS_HASH = "from poetry.factory import Factory; print(Factory().create_poetry().locker._get_content_hash())"
+_POETRYS_HASH = """
+from poetry.factory import Factory
+print(Factory().create_poetry().locker._get_content_hash())
+"""
 
 
 def registry_variables(url: str) -> dict[str, str]:

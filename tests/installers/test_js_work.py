@@ -277,8 +277,8 @@ def test_an_audit_by_the_older_protocol_passes_until_a_package_is_revoked(js):
 
 
 _COUNTING = """
-const tls = require("tls"), {connect} = tls;
-tls.connect = (...given) => (require("fs").appendFileSync(process.env.COUNT, "."), connect(...given));
+const fs = require("fs"), tls = require("tls"), {connect} = tls;
+tls.connect = (...given) => (fs.appendFileSync(process.env.COUNT, "."), connect(...given));
 """
 
 
