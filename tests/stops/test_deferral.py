@@ -33,6 +33,7 @@ from keelmirror.verify.leaves import (
     Entry,
     FileRole,
     Hold,
+    Release,
     Setting,
     State,
     decode_leaves,
@@ -315,6 +316,34 @@ def test_a_repair_finishes_one_that_was_interrupted(tmp_path, small_parts, parts
     assert_no_file_outlives_its_tombstone(view)
     assert list(view.tombstones())
     assert not (view.has_pending or list(deferral.interrupted(view)))
+
+
+@pytest.mark.parametrize("listed_elsewhere", [False, True])
+@pytest.mark.parametrize("parts", range(1, 8))
+def test_an_interruption_leaves_no_version_half_revoked(
+    tmp_path, small_parts, parts, listed_elsewhere
+):
+    offline, ends = Offline(tmp_path), ("tar.gz", "zip", "tgz")
+    files = [
+        upload(name, "1", seed=name + end, filename=f"{name}-1.{end}").entry
+        for name, end in product("abcde", ends)
+    ]
+    offline.write(*map(Publish, files))
+    job = job_of(offline, [revoke(f"pkg:pypi/{name}@1") for name in "abcde"])
+    for _ in range(parts):
+        take_part(offline, job)
+    begun = [it for it in files if offline.catalog.view().tombstone(it.digest)]
+    for it in begun * listed_elsewhere:
+        name = f"other-{it.filename}"
+        offline.write(Take(replace(it, project="other", filename=name, state=State.SEEN)))
+    Editor(offline.catalog, ROOT).catch_up()
+    view, projects = offline.catalog.view(), {it.project for it in begun}
+    assert_no_file_outlives_its_tombstone(view)
+    for name in "abcde":
+        state = State.REVOKED if name in projects else State.ALLOWED
+        assert [*offline.states(f"pkg:pypi/{name}").values()] == [state] * len(ends)
+    closed = {it.project for _, it in view.leaves() if type(it) is Release and it.state}
+    assert closed == projects
 
 
 def many_files(cluster):

@@ -52,6 +52,8 @@ def test_an_interrupted_revocation_leaves_no_version_half_revoked(tmp_path, monk
         finish(offline, WriteJob(steps))
     states = {frozenset(offline.states(f"pkg:pypi/lib@{it}").values()) for it in versions}
     assert states == {frozenset([State.ALLOWED]), frozenset([State.REVOKED])}
+    revoked = {key for key, it in files_in(offline.catalog.view()) if it.state is State.REVOKED}
+    assert revoked <= {*logged(offline)}
 
 
 def test_an_interrupted_revocation_closes_the_versions_that_it_named(tmp_path):

@@ -1,5 +1,6 @@
 """Targets on the command line, and how the files that they name are shown."""
 
+import gc
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -62,6 +63,7 @@ def gather(
     allowed = [] if skips_others is None else [VersionRange, *[OtherEcosystem] * skips_others]
     targets = [target for text in texts for target in read_line(text.strip(), ecosystem)]
     for path in lists:
+        gc.set_threshold(1_000_000)  # a long list makes millions of objects, and no cycles
         targets += read_targets("/dev/stdin" if str(path) == "-" else path, ecosystem, allowed)
     if others := [f"{it.ecosystem} {it.project}" for it in targets if type(it) is OtherEcosystem]:
         note(f"Passed over {count(len(others), 'row')} of other ecosystems: {', '.join(others)}")

@@ -16,6 +16,7 @@ from keelmirror.authority.rules.steps import (
     Add,
     AdviseStep,
     DeleteStep,
+    Edit,
     GiveBackStep,
     NoticeStep,
     PolicyStep,
@@ -199,7 +200,7 @@ def _describe(step: Step | None) -> tuple[str, str] | None:
         return None if unsaid else ("set", _setting(step))
     if isinstance(step, RevealStep):
         return "hold", f"part of the revoked {step.entry.version}"
-    if isinstance(step, Restate):
+    if isinstance(step, Restate) or (isinstance(step, Edit) and step.revokes):
         return "revoke", "the rest of a write that was interrupted"
     if isinstance(step, SignIn):
         return "login", _rights(step.grant)

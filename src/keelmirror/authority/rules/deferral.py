@@ -1,14 +1,15 @@
 """Saving a very large revocation without rewriting its entries, which is done afterwards.
 
-The tombstones go first, those of one target together. Then each bucket gets its files as pending
+The tombstones go first, in the order of their keys. Then each bucket gets its files as pending
 revocations, and with that the write is saved. If the leader is lost in between, a setting tells the
 next one which tombstones may have files that are still allowed, and others tell it which
-of them stand for whole versions.
+of them stand for whole versions. Closing such a version revokes its other files too.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from itertools import groupby
+from operator import itemgetter
 
 from keelmirror.authority.rules import migration, stopping
 from keelmirror.authority.rules.auditing import AuditLog
@@ -41,13 +42,17 @@ from keelmirror.verify.records import decode_delta
 from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.writes import ENTRY_FILES, MAX_LISTED, Set, Stop
 
-CLOSING = (
-    "closing"  # settings, by a deferral's name and a version: a digest's start for each release
-)
+# Settings, by a deferral's name and a version. For each release that has got its first tombstone,
+# they have the starts of that digest and of the release's keys.
+CLOSING = "closing"
 MARK_BYTES = 16
 PART_BYTES = 1_300_000  # of one version, which an urgent revocation waits for
 ROW_BYTES = 70  # about, without its reason
 BUCKET_BYTES = 1 << 20  # of pending revocations, which a mirror reads for one proof
+
+# Its key, its target's position, the leaf, and marks for CLOSING. All are at hand, since the
+# targets lie in another order, where each look-up would miss the processor's cache.
+_TombstoneRow = tuple[bytes, int, Tombstone, bytes]
 
 
 class Deferral:
@@ -63,9 +68,10 @@ class Deferral:
         self.tally = Tally()  # of the whole write
         self._by_key: dict[bytes, PlainTarget] = {}  # by each tombstone's key and version's prefix
         # What is left to save, by the first bytes of its keys. Each is sorted in its turn.
-        self._tombstones: list[list[tuple[bytes, int]]] = [[] for _ in range(256)]
+        self._tombstones: list[list[_TombstoneRow]] = [[] for _ in range(256)]
         self._listed: list[list[tuple[bytes, int]]] = [[] for _ in range(256)]
-        self._begun: set[int] = set()  # positions whose tombstones are saved
+        self._begun: set[int] = set()  # positions of which a tombstone is saved
+        self._without_entry: set[int] = set()  # and those of digests that no file has
         self._unlogged: list[tuple[str, bytes]] = []  # files that another write has marked for it
         self._name = ""  # of its setting
         self.finished = self.has_entries = False
@@ -81,11 +87,14 @@ class Deferral:
             if any(file.tombstone in by_key for file in target.files):
                 continue
             self.waiting[target.position] = by_key[target.prefix] = target
-            for file in target.files:
-                by_key[file.tombstone] = target
-            first = min(file.tombstone for file in target.files)
-            tombstones[first[1]].append((first, target.position))
-            if key := target.files[0].key:
+            reason, release = self._ops[target.position].reason, target.prefix[:MARK_BYTES]
+            for key, digest in sorted([(it.tombstone, it.digest) for it in target.files]):
+                by_key[key], marks = target, release and digest[:MARK_BYTES] + release
+                tombstones[key[1]].append((key, target.position, Tombstone(digest, reason), marks))
+                release = b""
+            if not (key := target.files[0].key):
+                self._without_entry.add(target.position)
+            else:
                 self.has_entries = True
                 self._listed[key[0]].append((key[:2], target.position))
 
@@ -151,25 +160,23 @@ class Deferral:
 
     def _save_tombstones(self, plan: Overlay, log: AuditLog) -> None:
         """A digest without an entry is revoked by that alone, so it gets its line here."""
-        room, ops, closing = PART_BYTES, self._ops, []
+        room, closing = PART_BYTES, bytearray()
         for rows in filter(None, self._tombstones):
-            rows.sort(reverse=True)
+            rows.sort(key=itemgetter(0), reverse=True)
             while rows and room > 0:
-                if target := self.waiting.get(position := rows.pop()[1]):
+                key, position, tombstone, marks = rows.pop()
+                if position in self.waiting:
                     self._begun.add(position)
-                    reason = ops[position].reason
-                    for file in target.files:
-                        plan.changes[file.tombstone] = Tombstone(file.digest, reason)
-                        room -= ROW_BYTES + len(reason)
-                    if target.prefix:
-                        closing.append(target.files[0].digest[:MARK_BYTES])
-                    if not target.files[0].key:
-                        self._revoke(plan, log, target, reason, {})
+                    plan.changes[key] = tombstone
+                    room -= ROW_BYTES + len(tombstone.reason)
+                    closing += marks
+                    if position in self._without_entry:
+                        self._revoke(plan, log, self.waiting[position], tombstone.reason, {})
                         room -= KEY_BYTES
             if room <= 0:
                 break
         if closing:
-            plan.put_setting(CLOSING, f"{self._name} {plan.version}", b"".join(closing))
+            plan.put_setting(CLOSING, f"{self._name} {plan.version}", bytes(closing))
         plan.tally.leaves += 1
 
     def _save_pending(self, plan: Overlay, log: AuditLog) -> list[int]:
@@ -241,7 +248,7 @@ def interrupted(view: View) -> Iterator[tuple[str, list[Step]]]:
             for digest in view.tombstones(int(name) - 1):
                 steps.append(Restate(digest))
                 if digest[:MARK_BYTES] in closing:
-                    steps.append(Edit(partial(_close_release, digest)))
+                    steps.append(Edit(partial(_close_release, digest, closing), revokes=True))
             steps.append(Edit(partial(_forget_closing, name)))
             grant = opened(secrets_of(view), Grant(decode(who, str), ()))
             yield grant.name, [*steps, Set(DEFERRALS, name, b"")]
@@ -256,10 +263,13 @@ def _forget_closing(name: str, plan: Overlay) -> None:
         plan.put_setting(CLOSING, each, b"")
 
 
-def _close_release(digest: bytes, plan: Overlay) -> None:
-    """The one that had these bytes. If an upstream has listed them since, none is guessed."""
-    tombstone = plan.view.tombstone(digest)
-    entries = [entry for _, entry in plan.view.entries_of(digest)]
+def _close_release(digest: bytes, marks: set[bytes], plan: Overlay) -> None:
+    """The one that had these bytes, which an upstream may have listed under another name since.
+
+    0.5.0 marked only the digest, so then none is guessed. It had saved all the tombstones at once.
+    """
+    tombstone, rows = plan.view.tombstone(digest), [*plan.view.entries_of(digest)]
+    entries = [entry for key, entry in rows if len(rows) == 1 or key[:MARK_BYTES] in marks]
     if tombstone and len(entries) == 1:
         release = Target.of(entries[0]).release
         op = Stop("revoke", str(release), tombstone.reason)

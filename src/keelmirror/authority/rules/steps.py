@@ -206,6 +206,7 @@ class Edit(NamedTuple):
     """A change that the authority itself makes after a restore. No writer can send one."""
 
     change: Callable[[Any], object]  # takes the DeltaPlan, whose module imports this one
+    revokes: bool = False  # the rest of an interrupted write, so the audit log says that
 
 
 IntakeStep = (

@@ -28,7 +28,7 @@ from keelmirror.node.server import reply
 from keelmirror.node.serving import Arrival
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.trust.tokens import auditing_token
-from keelmirror.verify.leaves import Blob, Entry, Project, State, decode_leaves
+from keelmirror.verify.leaves import Blob, Entry, Pending, Project, State, Tombstone, decode_leaves
 from keelmirror.verify.records import decode_delta
 from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.http import Caller
@@ -44,6 +44,7 @@ STEP = LOOKUP // 4  # leaves, each with up to three blobs
 LARGE_CATALOG = 20_000  # leaves; fewer are counted before other processes could start
 MOST_REMEMBERED = 100_000  # missing blobs, or orphans; any more wait for the next pass
 COLLECT_AGES = 40  # orphans are looked for once in this many `max-age`: an hour
+_STOPS = {it.__struct_config__.tag for it in (Tombstone, Pending)}  # which name no blob
 
 
 def _is_named(view: View, digest: bytes) -> bool:
@@ -261,16 +262,19 @@ class BlobInventory:
 
     async def _check_changes(self, checked: int) -> int:
         """Fetch what later versions name. Returns the last of them, or 0 if it takes a count."""
-        newest, leaves = self._signed_catalog.view().version, []
+        newest, values = self._signed_catalog.view().version, []
         for version in range(checked + 1, newest + 1):
             if not (delta := self._signed_catalog.view().delta(version)):
                 return 0
-            leaves += [leaf for _, value in decode_delta(delta) for leaf in decode_leaves(value)]
-            if len(leaves) >= STEP or version == newest:  # a fetch for each would take far longer
+            values += [value for _, value in decode_delta(delta)]
+            if len(values) >= STEP or version == newest:  # a fetch for each would take far longer
+                leaves = (
+                    leaf for it in values if it[1] not in _STOPS for leaf in decode_leaves(it)
+                )
                 if not await self._check(blobs := blobs_named(leaves)):
                     return 0
                 self.on_stocked(blob.digest for blob in blobs)
-                leaves = []
+                values = []
         return max(checked, newest)
 
     async def _check(self, blobs: list[Blob]) -> bool:

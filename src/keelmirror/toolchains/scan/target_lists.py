@@ -156,9 +156,9 @@ def _read_line(text: str, given: str | None) -> list[Target]:
         if several := _PURL_WITH_SEVERAL.fullmatch(text):
             project = parse_target(several[1])
             return _releases(ecosystem(project.ecosystem), project.project, several[2])
-        plain = _EXTRAS.sub(r"\1", text.replace('"', ""))
+        plain = "" if spelled_out else _EXTRAS.sub(r"\1", text.replace('"', ""))
         pin = _COORDINATES.fullmatch(plain) or _BOUNDED.fullmatch(plain) or _PIN.fullmatch(plain)
-        if pin and not spelled_out:
+        if pin:
             return _releases(_ecosystem_of(pin[1], pin[2], given), pin[1], pin[3])
     except KeelError as error:
         raise UsageError(f"cannot read the target {text[:300]!r}: {error}") from None
