@@ -9,6 +9,8 @@ from hashlib import sha256
 import pytest
 from aiohttp import web
 
+from bench.compare.link import distant
+from keelmirror.verify.roots import Root
 from keelmirror.wire.installs import REPORT
 from tests.support.cluster import eventually
 from tests.support.faults import valve_to
@@ -273,3 +275,18 @@ def test_an_install_into_another_tree_does_not_make_it_gone(shared_cluster, tmp_
     rows = answer(cluster, target)["installs"]
     gone = {it["folder"].rpartition("/")[2]: bool(it["gone"]) for it in rows}
     assert gone == {it: it == "same" for it in steps}
+
+
+def test_a_far_mirror_has_the_report_of_a_machine_that_cannot_send_it_again(
+    shared_cluster, tmp_path
+):
+    shared_cluster.publish(tarball := npm_tarball(tmp_path, "afar"))
+    project, url = lock(tmp_path / "app", tarball), shared_cluster.url("mirror-0")
+    (folder := tmp_path / "home" / Root(shared_cluster.client_config.root.encode()).cluster).mkdir(
+        mode=0o700, parents=True
+    )
+    (folder / "reports").touch()  # so it has no outbox
+    start, _, port = url.rpartition(":")
+    with distant(int(port), 100) as far:
+        install(shared_cluster, project, "runner", "--no-agent", mirrors=[f"{start}:{far}"])
+        await_places(shared_cluster, {("runner", "app")}, "pkg:npm/afar")
