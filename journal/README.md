@@ -294,9 +294,11 @@ Each entry records one design decision: the problem, the options with their numb
 - [images-in-the-catalog](images-in-the-catalog.md): An image as a graph of entries. **Partly replaced** by [stops-of-images](stops-of-images.md).
 - [stops-of-images](stops-of-images.md): A stop reaches all of an image, at any size.
 - [copies-of-images](copies-of-images.md): Copies of an image that have another manifest.
+- [unpacked-digests](unpacked-digests.md): The leader records each layer's unpacked digest as it enters.
 - [pulling-a-layer](pulling-a-layer.md): The speed of a cold pull.
 - [container-starts](container-starts.md): A runtime hook keeps a stopped image from starting. **Partly replaced** by [identifying-images](identifying-images.md).
 - [identifying-images](identifying-images.md): A container whose image is not known does not start.
+- [copying-from-stopped-images](copying-from-stopped-images.md): Wrappers refuse to copy files out of a stopped image.
 - [docker-behind-the-agent](docker-behind-the-agent.md): Docker gets nothing to fall back to.
 
 ## Testing, measuring and the project
