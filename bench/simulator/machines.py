@@ -5,7 +5,6 @@ import math
 import socket
 import struct
 import time
-from bisect import bisect_right
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from contextvars import ContextVar
@@ -21,7 +20,9 @@ from keelmirror.client.selection.hints import HintSocket
 from keelmirror.client.selection.jobs import Attempt, Job
 from keelmirror.client.selection.members import Members
 from keelmirror.client.selection.patience import Patience
+from keelmirror.client.selection.regions import Call
 from keelmirror.client.selection.selector import Selector
+from keelmirror.client.transfer.batch import run_each
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.wire import hints
 from keelmirror.wire.calls import Address, Body
@@ -115,13 +116,13 @@ class Connections:
         self._idle = defaultdict[str, list[Connection]](list)
         self._dials = defaultdict[str, list[asyncio.Task[None]]](list)
         self._open, self._waiting = Counter[str](), Counter[str]()
-        self._changed = asyncio.Event()
+        self._changed, self._spares = asyncio.Event(), dict[str, list[Call]]()
 
     def distance(self, url: str) -> float:
         return self._distances.get(url, 0)
 
-    def adopt(self, url: str, sock: Any) -> None:
-        self._distances[url] = self._machine.round_trip(url)
+    def adopt(self, url: str, sock: Any, spares: list[Call]) -> None:
+        self._distances[url], self._spares[url] = self._machine.round_trip(url), spares
         self._dial(url, is_open=True)
 
     def connect_ahead(self, url: str, count: int) -> None:
@@ -139,7 +140,8 @@ class Connections:
 
         async def dial() -> None:
             trip, queued = machine.round_trip(url), mirror.queue_seconds()
-            connection = await mirror.accept(trip, machine.downlink, is_open=is_open)
+            spare = not is_open and self._spares.get(url) and await self._spares[url].pop()
+            connection = await mirror.accept(trip, machine.downlink, is_open=is_open or bool(spare))
             self._distances[url] = trip + queued
             self._open[url] += 1
             self._idle[url].append(connection)
@@ -186,44 +188,63 @@ class Connections:
 
 
 class Batch(Job):
-    """A proof, and then the small files in order."""
+    """On each connection a proof, and then the small files in order."""
 
-    def __init__(self, machine: "Machine", sizes: Sequence[int], proved: Callable[[], None]):
-        self._machine, self._count, self._proved = machine, len(sizes), proved
-        self._ends = list(accumulate((it for it in sizes if it <= INLINE_LIMIT), initial=0))
-        self._streams: list[tuple[Stream, int]] = []  # each with the offset at which it begins
-        self._is_proved = self._is_done = False
+    def __init__(
+        self,
+        machine: "Machine",
+        sizes: Sequence[int],
+        proved: Callable[[Sequence[int]], None],
+        batches: int,
+    ) -> None:
+        self._machine, self._sizes, self._proved, self._batches = machine, sizes, proved, batches
+        self._unproved = {*range(len(sizes))}
+        self._lacking = {at for at, it in enumerate(sizes) if it <= INLINE_LIMIT}
+        self._left = sum(sizes[at] for at in self._lacking)
+        self._streams: list[tuple[Stream, deque[tuple[int, int]]]] = []  # and each file's end
+        self._attempts, self._is_done = 0, False
         self.step_bytes = INLINE_LIMIT + 4096 * len(sizes)
 
     @property
     def progress(self) -> int:  # type: ignore[override]  # it is worked out when it is read
-        reached = max((at + it.total_bytes for it, at in self._streams), default=-1)
-        return bisect_right(self._ends, reached)
+        for stream, ends in self._streams:
+            arrived = stream.total_bytes
+            while ends and ends[0][0] <= arrived:
+                self._left -= self._sizes[at := ends.popleft()[1]] * (at in self._lacking)
+                self._lacking.discard(at)
+        return 2 * len(self._sizes) - len(self._unproved) - len(self._lacking)
 
     def done(self) -> bool:
-        return self._is_done
+        return self._is_done or (self._attempts > 1 and self.progress == 2 * len(self._sizes))
 
     def bytes_left(self) -> int:
-        if not self._is_proved:
-            return (PROOF_BYTES + GUESSED_BYTES) * self._count
-        return self._ends[-1] - self._ends[max(0, self.progress - 1)]
+        unknown = sum(self._sizes[at] for at in self._unproved & self._lacking)
+        return (PROOF_BYTES + GUESSED_BYTES) * len(self._unproved) + self._left - unknown
 
     async def attempt(self, attempt: Attempt) -> None:
-        start = self._ends[max(0, self.progress - 1)]
-        proof = HEAD_BYTES + PROOF_BYTES * self._count * (not self._is_proved)
-        self._streams.append((stream := Stream(), start - proof))
-        attempt.is_opening = True
-        sizes = proof, self._ends[-1] - start
-        await self._machine.request(
-            attempt, stream, self._count, sizes, partial(self._take_proof, attempt)
-        )
+        _ = self.progress
+        files = sorted(self._unproved | self._lacking, reverse=self._attempts % 2 == 1)
+        most = min(CONNECTIONS, len(files) // 2)
+        count = self._machine.selector.widen(attempt, most)
+        count, self._attempts = max(1, count // self._batches), self._attempts + 1
+        await run_each(range(count), lambda at: self._ask(attempt, files[at::count]), count)
         self._is_done = attempt.has_won = True
 
-    def _take_proof(self, attempt: Attempt) -> None:
+    async def _ask(self, attempt: Attempt, files: list[int]) -> None:
+        proof = HEAD_BYTES + PROOF_BYTES * len(self._unproved.intersection(files))
+        small = [at for at in files if at in self._lacking]
+        ends = [*accumulate((self._sizes[at] for at in small), initial=proof)]
+        self._streams.append((stream := Stream(), deque(zip(ends[1:], small, strict=True))))
+        attempt.is_opening = True
+        take_proof = partial(self._take_proof, attempt, files)
+        await self._machine.request(
+            attempt, stream, len(files), (proof, ends[-1] - proof), take_proof
+        )
+
+    def _take_proof(self, attempt: Attempt, files: list[int]) -> None:
         attempt.is_opening = False
-        if not self._is_proved:
-            self._is_proved = True
-            self._proved()
+        self._proved([self._sizes[at] for at in files if at in self._unproved])
+        self._unproved.difference_update(files)
 
 
 class LargeFile(Job):
@@ -342,11 +363,10 @@ class Machine:
 
         await asyncio.sleep(STARTING_SECONDS)
         await selector.locate(CONNECTIONS if sizes else 1)
-        width = selector.connect_ahead(min(CONNECTIONS, len(sizes) // 2))
-        count = max(1, width, math.ceil(len(sizes) / BATCH))
+        count = max(1, math.ceil(len(sizes) / BATCH))
         async with asyncio.TaskGroup() as group:
             for part in (sizes[at::count] for at in range(count)):
-                group.create_task(get(Batch(self, part, partial(go_ahead, part))))
+                group.create_task(get(Batch(self, part, go_ahead, count)))
         self._pool.close()
         await asyncio.sleep(ENDING_SECONDS + FILE_SECONDS * len(sizes))
         self.counts["bytes wanted"] += sum(sizes) + HEAD_BYTES + PROOF_BYTES * len(sizes)

@@ -4,12 +4,15 @@ import asyncio
 import calendar
 import socket
 import ssl
+import threading
 
 import pytest
 from aiohttp import web
 
 from keelmirror.client.freshness import installs
 from keelmirror.client.selection.jobs import Attempt
+from keelmirror.client.selection.selector import Selector
+from keelmirror.cluster.ports import free_ports
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, Refused
 from keelmirror.trust import certificates
@@ -67,6 +70,56 @@ async def test_a_slow_mirror_that_sends_until_another_has_won_is_not_taken_for_t
             assert (await client.fetch(targets)).files
             slow, quick = client._link.mirrors
     assert quick.delivered and not slow.delivered
+
+
+def several(cluster, folder, name):
+    names = [f"{name}-{number}" for number in range(8)]
+    cluster.publish(*(npm_tarball(folder, it, "1.0.0") for it in names))
+    return [parse_target(f"pkg:npm/{it}@1.0.0") for it in names]
+
+
+async def test_a_hedge_begins_with_the_last_file_and_the_mirror_that_brought_more_wins(
+    cluster, liar, tmp_path
+):
+    def sends(count, when):
+        async def lie(liar, request, body):
+            if request.path != messages.FETCH or not decode(body, Ask).files:
+                return None
+            parts = await liar.ask(request, body)
+            left_out = [it for it in parts if it[0] == frames.BLOB][count:]
+            await (response := web.StreamResponse()).prepare(request)
+            await asyncio.to_thread(when.wait, 30)
+            await response.write(lies.join(it for it in parts[:-1] if it not in left_out))
+            return await asyncio.Future()
+
+        return lie
+
+    def note(files, size):
+        arrived.extend([size] * files)
+        if len(arrived) == 7:
+            seven_came.set()
+
+    targets, arrived = several(cluster, tmp_path, "shared"), []
+    (at_once := threading.Event()).set()
+    liar.lie = sends(1, seven_came := threading.Event())
+    with lying_mirror(cluster) as other:
+        other.lie = sends(7, at_once)
+        async with client_of(cluster, liar.url, other.url) as client:
+            assert len((await client.fetch(targets, note)).files) == 8
+            slow, quick = client._link.mirrors
+    first, second = (next(it.files for it in each.asks if it.files) for each in (liar, other))
+    assert second == first[::-1] and quick.delivered and not slow.delivered
+
+
+async def test_a_far_mirror_that_stands_in_gets_a_part_on_each_of_several_connections(
+    cluster, liar, tmp_path, monkeypatch
+):
+    targets, dead = several(cluster, tmp_path, "wide"), f"http://127.0.0.1:{free_ports(1)[0]}"
+    monkeypatch.setattr(Selector, "_round_trip", lambda _, it: 0.03 * (it.url == liar.url))
+    async with client_of(cluster, dead, liar.url) as client:
+        assert len((await client.fetch(targets, connections=4)).files) == 8
+    parts = [it.files for it in liar.asks if it.files]
+    assert len(parts) >= 4 and {*map(len, parts)} == {2}
 
 
 async def test_a_dead_connection_to_the_only_address_is_replaced(cluster, liar, tmp_path):

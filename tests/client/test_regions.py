@@ -1,6 +1,7 @@
 """Which mirror a machine uses."""
 
 import asyncio
+import socket
 from collections import Counter
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from keelmirror.client.selection import regions
 from keelmirror.client.selection.members import Members
 from keelmirror.cluster.ports import free_ports
 from keelmirror.config import Peer, load_client_config
+from keelmirror.wire.mirror_pool import MirrorPool
 from tests.support.signing import CONFIG
 
 FLEET = tuple(Peer(f"https://m{n}.test", f"m{n}", f"region-{n % 3}") for n in range(30))
@@ -44,6 +46,29 @@ async def test_a_machine_prefers_the_region_that_accepts_first(tmp_path, monkeyp
             members = Members(replace(CONFIG, mirrors=tuple(peers)), tmp_path / "m", str(machine))
             (await members.locate())[1].close()
             assert members.places[0].region == "near"
+
+
+async def test_where_no_region_is_near_further_dials_have_connected_meanwhile(monkeypatch):
+    async def from_afar(*where):
+        await asyncio.sleep(0.05)
+        made.append(sock := await call(*where))
+        ports.append(sock.getsockname()[1])
+        return sock
+
+    call, made, ports = regions._call, [], []
+    monkeypatch.setattr(regions, "_call", from_afar)
+    monkeypatch.setattr(regions, "PATIENCE", 60)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        url = "http://{}:{}".format(*server.getsockname())
+        _, sock, spares = await regions.nearest([Peer(url, "m", "far")], 3)
+        (pool := MirrorPool("", lambda _: False)).adopt(url, sock, spares)
+        pool.connect_ahead(url, 3)
+        taken = await asyncio.gather(*(pool.connect(url) for _ in range(3)))
+        assert {it.transport.get_extra_info("sockname")[1] for it in taken} <= {*ports}
+        for connection in taken:
+            connection.close()
+        while any(it.fileno() >= 0 for it in made):  # the unused one too
+            await asyncio.sleep(0.01)
 
 
 def test_variables_name_the_region_or_the_whole_order(make_cluster, tmp_path, capsys):

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import threading
+import time
 from random import Random
 from types import SimpleNamespace
 
@@ -25,7 +26,9 @@ TIMEOUT, FILE = 30, 900_000
 def race_of(job, places, timeout=TIMEOUT, survey=None):
     """The job stands in for the hints too."""
     estimates = Estimates(lambda place: 0.03 * place.is_far, eager=True)
-    return Race(job, places, timeout, estimates, survey or LoadSurvey(places), job)
+    return Race(
+        job, places, timeout, estimates, survey or LoadSurvey(places, time.monotonic()), job
+    )
 
 
 class Transfer(Job):

@@ -8,7 +8,7 @@ import asyncio
 import socket
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 
@@ -22,6 +22,18 @@ FAR_IDLE_SECONDS = 60  # for the last idle connection to a far mirror, which its
 LOOK_SECONDS = 0.002
 
 _EARLY: dict[str, "MirrorPool"] = {}  # by CA, until the client's own pool takes its connections
+
+
+def drop_sockets(calls: Iterable[asyncio.Future[socket.socket]]) -> None:
+    """Whether they have connected or not."""
+
+    def close(call: asyncio.Future[socket.socket]) -> None:
+        if not (call.cancelled() or call.exception()):
+            call.result().close()
+
+    for call in calls:
+        call.cancel()
+        call.add_done_callback(close)
 
 
 class _Line:
@@ -49,7 +61,7 @@ class MirrorPool(Pool):
         self._is_busy = is_busy
         self._lines: dict[str, _Line] = defaultdict(_Line)
         self._round_trips: dict[str, float] = {}
-        self._connected: dict[str, socket.socket] = {}
+        self._connected: dict[str, list[asyncio.Future[socket.socket]]] = {}
         if early := _EARLY.pop(ca, None):
             self._lines, self._idle = early._lines, early._idle
             self._round_trips = early._round_trips
@@ -58,12 +70,15 @@ class MirrorPool(Pool):
         """The seconds of a round trip, or 0 if it is unknown."""
         return max(self._round_trips.get(url, 0), ROUND_TRIPS.get(url, 0))
 
-    def adopt(self, url: str, sock: socket.socket) -> None:
-        """Go on with a socket that has just connected."""
+    def adopt(
+        self, url: str, sock: socket.socket, spares: Iterable[asyncio.Future[socket.socket]]
+    ) -> None:
+        """Go on with a socket that has just connected. Further dials take the `spares`."""
         self._round_trips[url] = round_trip_of(sock)
+        (first := asyncio.Future[socket.socket]()).set_result(sock)
         if (line := self._lines[url]).dials or line.count_open():
-            return sock.close()
-        self._connected[url] = sock
+            return drop_sockets([first, *spares])
+        self._connected[url] = [first, *spares]
         return self.connect_ahead(url, 1)
 
     def connect_ahead(self, url: str, count: int) -> None:
@@ -129,8 +144,8 @@ class MirrorPool(Pool):
                 connection.expire_later()
                 line.made.append(connection)
                 self._idle[url].append(connection)
-        if not line.dials and (unused := self._connected.pop(url, None)):
-            unused.close()
+        if not line.dials:
+            drop_sockets(self._connected.pop(url, ()))
         line.wake()
 
     def _drop_spare(self, line: _Line) -> None:
@@ -140,7 +155,8 @@ class MirrorPool(Pool):
             dial.cancel()
 
     async def _socket(self, url: str, host: str, port: int) -> socket.socket:
-        sock = self._connected.pop(url, None) or await super()._socket(url, host, port)
+        begun = self._connected.get(url)
+        sock = await (begun.pop(0) if begun else super()._socket(url, host, port))
         self._round_trips[url] = round_trip_of(sock)
         return sock
 

@@ -7,6 +7,7 @@ fleet that is merely stale is soon searched. Silence does so only once the timeo
 import math
 
 FIRST_PLACES = 4  # may be asked at once, and after them one more each second
+GUEST_CONNECTIONS = 4  # to another region, where a whole region's machines may turn at once
 REPEATS_PER_SECOND = 4
 LATE_SHARE = 0.4  # of the timeout without progress, after which all places are tried
 LAST_SHARE = 0.9  # by which the busy ones have all been

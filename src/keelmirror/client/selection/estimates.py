@@ -8,9 +8,10 @@ tells among how many a mirror shares its cores and its link.
 import math
 from collections.abc import Callable, Iterable
 
-from keelmirror.client.selection.budget import Backoff
+from keelmirror.client.selection.budget import GUEST_CONNECTIONS, Backoff
 from keelmirror.client.selection.endpoints import SUSPECT_SECONDS, Endpoint
 from keelmirror.client.selection.jobs import Attempt, Job
+from keelmirror.wire.early import width
 
 GRACE = 0.25  # seconds of silence that a miss or a queue explains
 OPENING_GRACE = 0.1  # and where neither does: within the beat and proof of a mirror that has room
@@ -43,8 +44,9 @@ class Estimates:
     # A place that has yet to begin.
 
     def setup(self, left: int, round_trip: float) -> float:
-        """For TCP, TLS and the request, and to open the window."""
-        return SETUP + round_trip * (3 + math.log2(1 + left / FIRST_WINDOW))
+        """For TCP, TLS and the request, and to open the windows."""
+        windows = FIRST_WINDOW * min(width(round_trip), GUEST_CONNECTIONS)
+        return SETUP + round_trip * (3 + math.log2(1 + left / windows))
 
     def toll(self, job: Job, left: int, place: Endpoint) -> float:
         return max(0, left - ONE_COPY_BYTES) / (1 << 20) * (job.is_large and place.is_far)

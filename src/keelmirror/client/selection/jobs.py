@@ -16,6 +16,7 @@ class Attempt:
         self.heard = started  # or when it last got bytes
         self.counted = self.recent = 0  # bytes: all, and since the attempts were last compared
         self.is_redial = False  # beside another at the same place, whose connection may be dead
+        self.may_widen = True  # to several connections, if its place is far
         self.is_opening = False  # its stream is in a part that a mirror sends without a pause
         self.lingers = False  # it awaits the time, which is still wanted once the job is done
         self.has_won = False  # it has finished the job, although its answer has yet to end

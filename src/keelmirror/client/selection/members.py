@@ -1,7 +1,6 @@
 """A client's mirrors: the configured ones as the catalog amends them, in this machine's order."""
 
 import math
-import socket
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -10,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from keelmirror.client.selection.endpoints import LOCATED_SECONDS, Endpoint, by_distance, spread
-from keelmirror.client.selection.regions import nearest
+from keelmirror.client.selection.regions import Nearest, nearest
 from keelmirror.config import JOINED, ClientConfig, Peer
 from keelmirror.disk import replace_file, seal, unseal
 from keelmirror.errors import KeelError
@@ -55,14 +54,14 @@ class Members:
             place.is_far = new.is_far
         self.by_url = {place.url: place for place in self.places}
 
-    async def locate(self) -> tuple[Peer, socket.socket] | None:
+    async def locate(self, spares: int = 0) -> Nearest | None:
         """Prefer the nearest region from now on, unless the configuration decides.
 
-        If it had to measure, it gives the connection that was made first.
+        If it had to measure, it gives the connection that was made first, and any `spares`.
         """
         if self.keep_order:
             return None
-        found = await self._measure()
+        found = await self._measure(spares)
         if (region := self.places[0].region) in self._to_ask:
             from keelmirror.client.selection.referrals import referral
 
@@ -73,14 +72,14 @@ class Members:
                 self._arrange()
         return found
 
-    async def _measure(self) -> tuple[Peer, socket.socket] | None:
+    async def _measure(self, spares: int) -> Nearest | None:
         if time.monotonic() < self._measure_at:
             return None
         self._measure_at = time.monotonic() + LOCATED_SECONDS
         if not any(place.is_far for place in self.places):
             return None
-        if found := await nearest(self._in_order(self._region)):
-            self._region = found[0].region
+        if found := await nearest(self._in_order(self._region), spares):
+            self._region = found.peer.region
             self._arrange()
         return found
 

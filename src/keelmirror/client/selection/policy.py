@@ -14,7 +14,14 @@ from msgspec import Struct
 from keelmirror.client.selection import budget
 from keelmirror.client.selection.budget import FIRST_PLACES
 from keelmirror.client.selection.endpoints import Endpoint
-from keelmirror.client.selection.estimates import CROWD, CROWDED, GRACE, SETUP, Estimates
+from keelmirror.client.selection.estimates import (
+    CROWD,
+    CROWDED,
+    GRACE,
+    OPENING_GRACE,
+    SETUP,
+    Estimates,
+)
 from keelmirror.client.selection.jobs import Attempt, Job
 from keelmirror.client.selection.outcomes import SILENCE, Outcomes, retry_after
 from keelmirror.client.selection.progress import PATIENCE, PROMPT, Progress
@@ -183,7 +190,7 @@ class Policy:
         self.is_troubled |= is_slow or estimates.is_quiet(attempt, now)
         grace = estimates.grace(attempt, now)
         if is_slow or (now - attempt.heard >= grace and attempt.place.mute_for(now) < grace / 2):
-            since = attempt.started if is_slow else attempt.heard
+            since = attempt.started if is_slow or attempt.is_opening else attempt.heard
             estimates.note_lost(attempt.place, now - since, now)
 
     def _keep_fastest(self) -> None:
@@ -376,6 +383,10 @@ class Policy:
         self._tries[place] += 1
         attempt = Attempt(place, max(PATIENCE, self._limits.timeout / 2), now)
         attempt.is_redial, self._launched = any(it.place is place for it in self._running), now
+        # A search of all mirrors must stay cheap. And beside an attempt that delivers, several
+        # connections would win only by taking more of the same link.
+        is_trial = any(it.counted and now - it.heard < OPENING_GRACE for it in self._running)
+        attempt.may_widen = self._tries.total() <= FIRST_PLACES and not is_trial
         self._age_at_launch = self._age
         self._running.append(attempt)
         is_late = now - self._progress.since >= TICK or (place.is_far and self._estimates.eager)

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
+from keelmirror.client.selection.budget import GUEST_CONNECTIONS
 from keelmirror.client.selection.endpoints import (
     NEIGHBOURS,
     Endpoint,
@@ -15,19 +16,19 @@ from keelmirror.client.selection.endpoints import (
 )
 from keelmirror.client.selection.estimates import Estimates
 from keelmirror.client.selection.hints import HintSocket
-from keelmirror.client.selection.jobs import Job
+from keelmirror.client.selection.jobs import Attempt, Job
 from keelmirror.client.selection.members import Members
 from keelmirror.client.selection.probes import HealthProbes
 from keelmirror.client.selection.race import Race
+from keelmirror.client.selection.regions import Call
 from keelmirror.client.selection.survey import LoadSurvey, Survey
 from keelmirror.wire import early
-
-GUEST_CONNECTIONS = 4  # to another region, where a whole region's machines may turn at once
+from keelmirror.wire.mirror_pool import drop_sockets
 
 
 class Connections(Protocol):
     def distance(self, url: str) -> float: ...
-    def adopt(self, url: str, sock: socket.socket) -> None: ...
+    def adopt(self, url: str, sock: socket.socket, spares: list[Call]) -> None: ...
     def connect_ahead(self, url: str, count: int) -> None: ...
     def distrust(self, url: str) -> None: ...
 
@@ -59,18 +60,19 @@ class Selector:
 
         Up to so many `connections` are begun meanwhile, since the first in line is as a rule well.
         """
-        if found := await self.members.locate():
-            peer, sock = found
+        if found := await self.members.locate(min(connections, GUEST_CONNECTIONS) - 1):
+            peer, sock, spares = found
             self.hints.note_round_trip(peer, seconds := early.round_trip_of(sock))
             self._is_guest = seconds >= early.FAR_SECONDS
             self.local_region = "" if self._is_guest else peer.region
             first = in_order(self.mirrors)[0]
             if connections and (self._is_guest or peer.url == first.url):
-                self._pool.adopt(peer.url, sock)
+                self._pool.adopt(peer.url, sock, spares)
                 if peer.url != first.url:
                     first.suspect()
             else:
                 sock.close()
+                drop_sockets(spares)
         self.connect_ahead(connections)
         if not self.members.keep_order:
             await self.hints.pass_over_ailing(places := in_order(self.mirrors))
@@ -96,10 +98,16 @@ class Selector:
         width = early.width(self._round_trip(place))
         return min(width, GUEST_CONNECTIONS) if place.is_far or self._is_guest else width
 
-    def connect_ahead(self, most: int) -> int:
-        """To the first mirror in line. Says how many of these are worth it."""
+    def connect_ahead(self, most: int) -> None:
+        """To the first mirror in line, as far as these are worth it."""
         if count := min(most, self.width(first := in_order(self.mirrors)[0])):
             self._pool.connect_ahead(first.url, count)
+
+    def widen(self, attempt: Attempt, most: int) -> int:
+        """Begin the connections that it is worth, and say how many."""
+        if most < 2 or not attempt.may_widen or (count := min(most, self.width(attempt.place))) < 2:
+            return 1
+        self._pool.connect_ahead(attempt.place.url, count)
         return count
 
     def is_busy(self, url: str) -> bool:
@@ -110,7 +118,7 @@ class Selector:
     def download(self, job: Job, places: Sequence[Endpoint], timeout: float) -> Race:
         """A search for proofs or bytes."""
         places = live_neighbours_first(places) if job.is_large else places
-        return self.search(job, places, timeout, LoadSurvey(places))
+        return self.search(job, places, timeout, LoadSurvey(places, time.monotonic()))
 
     def search(self, job: Job, places: Sequence[Endpoint], timeout: float, survey: Survey) -> Race:
         helpers = self.hints, self._adopt, self._pool.distrust, self.probes, self._core_wait

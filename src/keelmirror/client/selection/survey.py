@@ -136,12 +136,13 @@ class LoadSurvey(Survey):
     While most of the first wave is, the others are taken to be so too, until they are asked.
     """
 
-    def __init__(self, places: Sequence[Endpoint]) -> None:
+    def __init__(self, places: Sequence[Endpoint], now: float) -> None:
         mirrors = [it for it in places if not it.ecosystem]
         near = [it for it in mirrors if not it.is_far][:NEIGHBOURS]  # also those at the line's end
         super().__init__([*dict.fromkeys([*mirrors[:1], *near, *mirrors])], lambda _: True)
         self._widened, self._recall = math.inf, RECALL
-        self._nearby_for = RECALL if sum(not it.is_far for it in self._places) > 1 else 0
+        owed = min((it.mute_for(now) for it in near), default=0)  # a hint, since before this job
+        self._nearby_for = RECALL - owed if sum(not it.is_far for it in self._places) > 1 else 0
 
     def _sort(self, now: float) -> None:
         super()._sort(now)

@@ -1,16 +1,19 @@
 """One round trip of an install: a beat, proofs, and the small files that they allow."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
+from typing import TypeVar
 
 from keelmirror import __version__
 from keelmirror.client.freshness.link import Link
 from keelmirror.client.selection.jobs import Attempt, Job
 from keelmirror.client.transfer.downloads import Downloads, Wanted
 from keelmirror.client.transfer.sources import Sources
+from keelmirror.client.transfer.turns import ConnectionTurns
 from keelmirror.errors import BadAnswer
 from keelmirror.verify import digests, proofs
 from keelmirror.verify.beats import Statement
@@ -23,6 +26,8 @@ from keelmirror.wire import frames, messages
 from keelmirror.wire.calls import NODE_FAILURES, HttpError
 from keelmirror.wire.frames import INLINE_LIMIT, read_at_least, read_frames
 from keelmirror.wire.messages import MAX_BATCH, Ask, decode
+
+T = TypeVar("T")
 
 KINDS = frames.HEAD, frames.PROOF, frames.BLOB, frames.TIME, frames.END
 LIMITS = {kind: frames.LIMITS[kind] for kind in KINDS}
@@ -37,6 +42,24 @@ def record_bytes(evidence: Evidence) -> int:
     return max(messages.PUSHED_RECORD_BYTES, PROOF_BYTES * len(evidence.findings))
 
 
+async def run_each(items: Sequence[T], work: Callable[[T], Awaitable[None]], at_once: int) -> None:
+    if len(items) == 1:
+        return await work(items[0])
+    queue = iter(items)
+
+    async def worker() -> None:
+        for item in queue:
+            await work(item)
+
+    workers = [asyncio.create_task(worker()) for _ in items[:at_once]]
+    try:
+        await asyncio.gather(*workers)
+    finally:
+        for task in workers:
+            task.cancel()
+    return None
+
+
 class Batch(Job):
     """Adds to the evidence, and to the downloads if the call has any."""
 
@@ -44,6 +67,7 @@ class Batch(Job):
         self,
         link: Link,
         sources: Sources,
+        turns: ConnectionTurns,
         evidence: Evidence,
         downloads: Downloads | None,
         *,
@@ -52,9 +76,15 @@ class Batch(Job):
         blobs: Iterable[Wanted] = (),
         listings: dict[bytes, Answer] | None = None,
         on_large: Callable[[list[Entry]], None] | None = None,
+        batches: int = 1,
     ) -> None:
-        """`listings` has projects' last answers. `on_large` hears of files once they are proved."""
-        self._link, self._sources = link, sources
+        """`listings` has projects' last answers. `on_large` hears of files once they are proved.
+
+        The call has so many `batches`, which share its connections.
+        """
+        self._link, self._sources, self._turns, self._batches = link, sources, turns, batches
+        self._attempts = 0  # at mirrors
+        self._brought = Counter[Attempt]()  # steps of progress, since the latest of those began
         self._evidence, self._downloads = evidence, downloads
         self._files, self._prove = list(files), list(prove)
         self.wanted = {blob.digest: blob for blob in blobs}
@@ -68,8 +98,11 @@ class Batch(Job):
         proof = PROJECT_PROOF_BYTES * projects + RELEASE_PROOF_BYTES * (len(files) + len(prove))
         self.step_bytes = INLINE_LIMIT + min(proof, LIMITS[frames.PROOF])
 
+    def is_proved(self) -> bool:
+        return not (self._files or self._prove)
+
     def done(self) -> bool:
-        if self._files or self._prove:
+        if not self.is_proved():
             return self._is_withheld
         return not (self.wanted and self._downloads) or self._downloads.doomed or self._overtaken
 
@@ -93,21 +126,44 @@ class Batch(Job):
                 self._overtaken = not self._evidence.stands()
 
     async def _ask_mirror(self, attempt: Attempt) -> None:
+        """Over several connections if it is far, since each new one has to open its window."""
+        files, prove, blobs = self._files, self._prove, list(self.wanted)[:MAX_BATCH]
+        most = self._downloads.connections if self._downloads else 1
+        most = min(most, max(len(files), len(prove), len(blobs)) // 2)
+        count = max(1, self._link.widen(attempt, most) // self._batches)
+        self._attempts += 1
+        self._brought.clear()
+        if self._attempts % 2 == 0:  # from the other end, so that two attempts share the work
+            files, prove, blobs = files[::-1], prove[::-1], blobs[::-1]
+
+        async def ask(at: int) -> None:
+            with self._turns.batch():
+                await self._ask_for(attempt, files[at::count], prove[at::count], blobs[at::count])
+
+        await run_each(range(count), ask, count)
+
+    async def _ask_for(
+        self, attempt: Attempt, files: list[bytes], prove: list[bytes], blobs: list[bytes]
+    ) -> None:
         """For less at once, if it says so. That holds for this attempt only, since it may lie."""
-        most = len(self._files) + len(self._prove)
+        most = len(files) + len(prove)
         while True:
-            files = self._files[:most]
             try:
-                await self._ask(attempt, files, self._prove[: most - len(files)])
+                await self._ask(attempt, files[:most], prove[: max(0, most - len(files))], blobs)
             except HttpError as error:
                 if error.status != HTTPStatus.REQUEST_ENTITY_TOO_LARGE or most <= 1:
                     raise
                 most = -(-most // 2)
-            if self._is_withheld or not (self._files or self._prove):
+            unproved, wanted = {*self._files, *self._prove}.__contains__, self.wanted.__contains__
+            files, prove = [*filter(unproved, files)], [*filter(unproved, prove)]
+            if self._is_withheld or not (files or prove):
                 return
+            blobs = [*filter(wanted, blobs)]
 
-    async def _ask(self, attempt: Attempt, files: list[bytes], prove: list[bytes]) -> None:
-        link, downloads, blobs = self._link, self._downloads, list(self.wanted)[:MAX_BATCH]
+    async def _ask(
+        self, attempt: Attempt, files: list[bytes], prove: list[bytes], blobs: list[bytes]
+    ) -> None:
+        link, downloads = self._link, self._downloads
         earlier = {key: self._listings[key] for key in prove if key in self._listings}
         head = link.trusted.head
         ask = Ask(
@@ -130,7 +186,7 @@ class Batch(Job):
                 attempt.others += filter(None, [attempt.stream])
                 attempt.stream, attempt.is_opening = reply.content, True
                 async for arrived in read_frames(reply.content, patience, LIMITS):
-                    was_done = self.done()
+                    was_done, before = self.done(), self.progress
                     for kind, content in arrived:
                         if kind == frames.BLOB:
                             self._take_blob(content, expected)
@@ -145,7 +201,9 @@ class Batch(Job):
                         else:
                             raise BadAnswer("an answer's frames are out of order")
                     attempt.is_opening = not (says and proved)
-                    attempt.has_won |= self.done() and not was_done
+                    self._brought[attempt] += self.progress - before
+                    if self.done() and not was_done:  # a slow one too may bring the last file
+                        self._brought.most_common(1)[0][0].has_won = True
                     if downloads and not downloads.caches:
                         downloads.flush()
         if says and says.access and not proved:
@@ -167,7 +225,7 @@ class Batch(Job):
     ) -> list[bytes]:
         """As a rule a hedge brings the same proof again, which has nothing to add."""
         told = says.root, files, prove, bytes(content)
-        if told != self._taken[0] or self._files or self._prove:
+        if told != self._taken[0] or not self.is_proved():
             answers = self._verify(says, prefixes := [*files, *prove], content, earlier)
             self._taken = told, self._take_answers(says, prefixes, answers, len(files))
         return self._taken[1]

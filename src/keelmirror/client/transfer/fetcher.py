@@ -10,7 +10,7 @@ from typing import Protocol, TypeVar
 from keelmirror.client.freshness.link import Link
 from keelmirror.client.selection.endpoints import Endpoint, in_order
 from keelmirror.client.selection.patience import Patience
-from keelmirror.client.transfer.batch import Batch
+from keelmirror.client.transfer.batch import Batch, run_each
 from keelmirror.client.transfer.cache import Cache
 from keelmirror.client.transfer.downloads import CachedDownloads, Downloads, Wanted
 from keelmirror.client.transfer.large import LargeFiles
@@ -32,28 +32,10 @@ KEPT_LISTED_LEAVES = 30_000
 MANIFEST_SECONDS = 3.0  # a large file can do without its chunk hashes
 
 
-def _split(items: Sequence[T], connections: int = 1) -> list[Sequence[T]]:
+def _split(items: Sequence[T]) -> list[Sequence[T]]:
     """Into batches of even size, so that the first items come first."""
-    count = max(-(-len(items) // BATCH), min(connections, len(items) // 2))
+    count = -(-len(items) // BATCH)
     return [items[n::count] for n in range(count)]
-
-
-async def _each(items: Sequence[T], work: Callable[[T], Awaitable[None]], at_once: int) -> None:
-    if len(items) == 1:
-        return await work(items[0])
-    queue = iter(items)
-
-    async def worker() -> None:
-        for item in queue:
-            await work(item)
-
-    workers = [asyncio.create_task(worker()) for _ in items[:at_once]]
-    try:
-        await asyncio.gather(*workers)
-    finally:
-        for task in workers:
-            task.cancel()
-    return None
 
 
 class _Part:
@@ -120,18 +102,12 @@ class Fetcher:
         if patience.gave_up:
             return
         race = self._link.download(batch, places, patience.timeout)
-        with self.large.turns.batch():
-            is_done = await race.run(wasted=patience.wasted, call=patience)
-        if is_done:
+        if await race.run(wasted=patience.wasted, call=patience):
             patience.wasted = 0
         else:
             patience.give_up(race.trouble())
             patience.is_behind |= batch.is_behind
             patience.is_catching_up = race.is_catching_up()
-
-    def _connections(self, downloads: Downloads | None, files: int) -> int:
-        most = min(downloads.connections, files // 2) if downloads else 1
-        return self._link.connect_ahead(most) if most > 1 else 1
 
     async def prove(
         self,
@@ -160,7 +136,8 @@ class Fetcher:
 
         async def run(part: _Part) -> None:
             def go_ahead(large: list[Entry]) -> None:
-                part.proved.set()
+                if batch.is_proved():
+                    part.proved.set()
                 if downloads:
                     self._go_ahead(large, evidence, patience, downloads)
 
@@ -168,22 +145,22 @@ class Fetcher:
             files = {it for it in keys if downloads and downloads.expects(it)}
             files = {it for it in files if not (self.shared or facts.familiar(it))}
             batch = Batch(
-                *(self._link, self._sources, evidence, downloads),
+                *(self._link, self._sources, self.large.turns, evidence, downloads),
                 files=[key for key in keys if key in files],
                 prove=[key for key in keys if key not in files],
                 listings=self._listings,
                 on_large=go_ahead,
+                batches=len(parts),
             )
             places = in_order(self._link.mirrors, self._third_parties if files else ())
             await self._run(batch, places, patience)
             part.end()
 
-        connections = self._connections(downloads, len(lacking))
-        parts = [*map(_Part, _split(lacking, connections))]
+        parts = [*map(_Part, _split(lacking))]
         mine = {key: part for part in parts for key in part.keys} if shares else {}
         self._underway.update(mine)
         try:
-            await _each(parts, run, max(connections, PARALLEL_BATCHES))
+            await run_each(parts, run, PARALLEL_BATCHES)
         finally:
             for key, part in mine.items():
                 part.end()
@@ -227,11 +204,15 @@ class Fetcher:
 
         async def fetch_small(files: list[Wanted], into: Downloads) -> None:
             async def run(part: Sequence[Wanted]) -> None:
-                batch = Batch(self._link, self._sources, evidence, into, blobs=part)
+                batch = Batch(
+                    *(self._link, self._sources, self.large.turns, evidence, into),
+                    blobs=part,
+                    batches=len(parts),
+                )
                 await self._run(batch, self._places(part), patience)
 
-            parts = _split(files, connections := self._connections(into, len(files)))
-            await _each(parts, run, max(connections, PARALLEL_BATCHES))
+            parts = _split(files)
+            await run_each(parts, run, PARALLEL_BATCHES)
 
         if not downloads.ahead:
             self._go_ahead(lacking, evidence, patience, downloads)
@@ -302,11 +283,11 @@ class Fetcher:
 
         if not downloads.caches:
             uncached = [it for it in large if not exists(self._cache.store.own_file(it.digest))]
-            await _each(uncached, into_memory, PARALLEL_DOWNLOADS)
+            await run_each(uncached, into_memory, PARALLEL_DOWNLOADS)
         if large := [*filter(downloads.lacks, large)]:
             absent = [e for e in large if type(e) is Entry and not self._cache.store.path(e.digest)]
             chunks = {} if patience.gave_up else await self.chunk_hashes(absent, patience)
-            await _each(large, through_cache, PARALLEL_DOWNLOADS)
+            await run_each(large, through_cache, PARALLEL_DOWNLOADS)
 
     async def chunk_hashes(
         self, entries: Sequence[Entry], patience: Patience
