@@ -134,6 +134,25 @@ def test_slots_that_are_never_given_back_stop_nobody(taken, monkeypatch, limit, 
         assert slot.take()
 
 
+@pytest.mark.parametrize(("earlier_is", "pauses"), [("waiting", 5), ("paused", 2)])
+def test_a_free_slot_is_left_to_a_command_that_has_waited_longer(
+    taken, monkeypatch, earlier_is, pauses
+):
+    def pause(_):
+        now[0] += 1
+        if sleep.call_count == 5:
+            earlier.close()
+        elif earlier_is == "waiting":
+            earlier.stay(now[0])
+
+    now, sleep = [1000.0], Mock(side_effect=pause)
+    monkeypatch.setattr(host_slots, "time", Mock(monotonic=lambda: now[0], sleep=sleep))
+    taken[0].close()
+    with closing(host_slots._Queue(now[0] - 3)) as earlier, closing(Slot()) as later:
+        earlier.stay(now[0])
+        assert later.take() and sleep.call_count == pauses
+
+
 def test_a_slot_is_held_for_a_second_besides_the_waits_for_a_core(taken, monkeypatch):
     monkeypatch.setattr(host_slots, "core_wait", lambda: time.monotonic() * 0.9)
 
