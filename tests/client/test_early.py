@@ -54,7 +54,8 @@ def test_only_a_far_mirror_that_is_not_busy_gets_many_connections(by, is_busy):
     assert len(early.CONNECTING[url]) == early.WIDTHS[url] == (1 if is_busy else 16)
 
 
-def test_a_near_mirror_that_stalls_is_not_taken_for_a_far_one():
+@pytest.mark.parametrize("first_by", ["datagram", "connection"])
+def test_a_near_mirror_that_stalls_is_not_taken_for_a_far_one(first_by):
     def width():
         with (
             socket.create_server(("127.0.0.1", 0)) as listener,
@@ -67,6 +68,10 @@ def test_a_near_mirror_that_stalls_is_not_taken_for_a_far_one():
             connecting = threads.submit(early.connect, url, 16)
             asked = [datagrams.recvfrom(hints.SIZE) for _ in range(2)]
             time.sleep(0.1)
+            if first_by == "connection":
+                with listener.accept()[0], listener.accept()[0] as asking:
+                    asking.send(hints.answer(asking.recv(hints.SIZE), hints.Hint(1, 1, True)))
+                time.sleep(0.001)
             for question, sender in asked:
                 datagrams.sendto(hints.answer(question, hints.Hint(1, 1, True)), sender)
             connecting.result()

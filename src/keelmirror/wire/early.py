@@ -15,6 +15,7 @@ FAR_SECONDS = 0.008  # a round trip from which on a window takes longer to open 
 WIDE_SECONDS = 0.02  # and more connections pay. A busy host's stall can pass for less than this
 HANDSHAKE_SECONDS = 0.002  # about what one more connection costs each end
 PROXIED_FAR_SECONDS = 0.02  # by a coarse clock, and with the mirror's own delay in it
+TOGETHER_SECONDS = FAR_SECONDS / 2  # between two answers whose questions were twice as far apart
 STALLED_SECONDS = 10  # for which a mirror that answered two questions at once gets one connection
 _TCP_INFO = struct.Struct("44xI4xI12xI")  # ms since data was sent and received; the trip in µs
 _SO_TIMESTAMP, _TIME = 29, struct.Struct("ll")  # Linux's number, for which Python has no name
@@ -154,17 +155,19 @@ def _distance_if_idle(
             poll.register(sock, select.POLLIN)
         if datagrams.fileno() in ready:
             said, arrived = _receive(datagrams)
-            poll.unregister(sock)
-            if first and poll.poll(1):
-                other, then = _receive(datagrams)
-                if other != said and then - arrived < FAR_SECONDS / 2:
-                    raise _Stalled
             through = min(arrived - asked, 1)  # the clock may have been set
             least = PROXIED_FAR_SECONDS
         else:
             said, (sent, received, _) = sock.recv(hints.SIZE), _tcp_info(sock)
+            arrived = time.time()
             through = (sent - received) / 2000  # a proxy takes one trip to connect, and one to ask
             least = PROXIED_FAR_SECONDS / 2
+        poll.unregister(sock)
+        for _ in range(2 if first else 0):
+            if poll.poll(1000 * TOGETHER_SECONDS / 2):
+                other, then = _receive(datagrams)
+                if other != said and then - arrived < TOGETHER_SECONDS:
+                    raise _Stalled
         if not (answer := hints.read(said)) or answer[1].busy:
             return 0
         if (direct := round_trip_of(sock) or _round_trip_unless_taken(first)) >= FAR_SECONDS:
