@@ -60,9 +60,12 @@ def may_be_archive(start: bytes) -> bool:
     return start.startswith((b"PK\3\4", *_COMPRESSED)) or start[257:262] == b"ustar"
 
 
-def members(path: Path) -> Iterator[Member]:
-    """The files of an archive of any usual form. Of a zip, only those read are checked."""
-    return _files(items(path))
+def members(path: Path, as_zip: IO[bytes] | None = None) -> Iterator[Member]:
+    """The files of an archive of any usual form. Of a zip, only those read are checked.
+
+    `as_zip` is read in the file's place.
+    """
+    return _files(_zip_items(path, False, as_zip) if as_zip else items(path))
 
 
 def items(path: Path) -> Iterator[Item]:
@@ -87,14 +90,14 @@ def zip_members(path: Path, check_all: bool = True) -> Iterator[Member]:
     return _files(_zip_items(path, check_all))
 
 
-def _zip_items(path: Path, check_all: bool) -> Iterator[Item]:
+def _zip_items(path: Path, check_all: bool, content: IO[bytes] | None = None) -> Iterator[Item]:
     def opened(member: zipfile.ZipInfo) -> IO[bytes]:
         # Only these two methods unpack a step at a time, and registries accept no others.
         if member.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
             raise KeelError(f"{member.filename!r} is compressed by a method other than deflate")
         return archive.open(member)
 
-    with _damage_reported(), zipfile.ZipFile(path) as archive:
+    with _damage_reported(), zipfile.ZipFile(content or path) as archive:
         listed = archive.infolist()
         check_limits(path.stat().st_size, len(listed), sum(each.file_size for each in listed))
         for member in listed:

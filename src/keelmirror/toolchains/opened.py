@@ -9,6 +9,7 @@ from keelmirror.ecosystems.pins import READ_ERRORS, Pin, by_identity, digest_of
 from keelmirror.ecosystems.pypi.filenames import file_target
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.unpack import members
+from keelmirror.toolchains.maven.scan.classes import without_classes
 from keelmirror.toolchains.maven.scan.holdings import at_hand
 from keelmirror.toolchains.maven.scan.placed import artifact_at, way_round
 from keelmirror.toolchains.npm.scan.installed import stated_release
@@ -88,7 +89,9 @@ def _stated(path: Path) -> tuple[Pin, ...]:
     if not is_zip and path.stat().st_size > _MAX_TARBALL and not _may_be_package(path):
         return ()
     with suppress(*READ_ERRORS):  # its digest still counts
-        return tuple(it for it in read_archive(path, "content").pins if is_zip or it.local)
+        shorter = without_classes(path) if path.suffix == ".jar" else None
+        pins = read_archive(path, "content", as_zip=shorter).pins
+        return tuple(it for it in pins if is_zip or it.local)
     return ()
 
 

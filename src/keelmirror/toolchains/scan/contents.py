@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import IO, Literal, NamedTuple
 
 from keelmirror.ecosystems.pins import (
     READ_ERRORS,
@@ -48,14 +48,16 @@ def read_plain(path: Path) -> Reading:
     yield holding_of(path, [Pin(None, (digest_of(path),), local=True)])
 
 
-def read_archive(path: Path, known: Known, finders: Iterable[Finder] = ()) -> Contents:
+def read_archive(
+    path: Path, known: Known, finders: Iterable[Finder] = (), as_zip: IO[bytes] | None = None
+) -> Contents:
     finders = list(finders) or [kind.finder() for kind in SUPPORT.values()]
     readers, filename = [finder.archive(path) for finder in finders], path.name.lower()
     expected = known == "named" or filename.endswith(PACKAGE_ZIPS)
     is_large, cause, tops = path.stat().st_size > _MAX_REREAD, "", set[str]()
     has_archives = is_unsupported = False
     try:
-        for name, read in members(path):
+        for name, read in members(path, as_zip):
             tops.add(name.partition("/")[0])
             has_archives |= name.lower().endswith(SUFFIXES)
             for reader in readers:
