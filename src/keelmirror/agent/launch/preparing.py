@@ -250,4 +250,9 @@ async def _prefetch(
     pins = (pin for it in plan.locked for pin in it.pins)
     limit_admissions(service.client, sources, placeholder_origins(call.env), pins)
     with service.in_use():
+        began = time.monotonic()
         await TOOLCHAINS[kind].prefetch(service, plan)
+        if plan.to_unpack and plan.unpack_in:
+            from keelmirror.agent.state.crate_filling import fill
+
+            await fill(service, plan.unpack_in, plan.to_unpack, began)

@@ -41,6 +41,10 @@ async def clear_to_send(
 ) -> None:
     """Record a file as served, and make the last check. No wait may follow before it is sent."""
     ((entry,),), check = delivery.files, delivery.final_check
+    if entry.ecosystem == "cargo":
+        from keelmirror.agent.state.crate_filling import leave_to_cargo
+
+        await leave_to_cargo(entry)
     service.withheld.served(target)
     service.withheld.sent_whole(entry)
     if may_be_cached:

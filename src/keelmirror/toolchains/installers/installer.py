@@ -23,6 +23,7 @@ from keelmirror.toolchains.installers.eviction import Eviction
 
 if TYPE_CHECKING:
     from keelmirror.toolchains.installers.agent_services import AgentServices, Fill
+    from keelmirror.verify.leaves import Entry
 
 Changes = dict[str, str | None]  # to environment variables; None removes one
 
@@ -104,6 +105,9 @@ class Plan:
     wants: list[tuple[str, str]] = field(default_factory=list)  # names and ranges, unlocked
     # Puts prefetched files into its cache, so that it need not ask for them.
     fill: "Fill | None" = None
+    # Likewise for crates: those that the prefetch has brought, and the cache to unpack them in.
+    to_unpack: "list[Entry]" = field(default_factory=list)
+    unpack_in: Path | None = None
     keeps: bool = False  # it asks for all its files at once, waits long for each, and caches them
     # Changes its cache while nothing is taken out of that, and may change `arguments`. The stack is
     # closed once the command has ended, before anything else can run.

@@ -28,9 +28,9 @@ def _mark_of(archive: Path) -> str:
 
 
 def _was_unpacked(archive: Path) -> bool:
-    """Since it last changed, which shows that it is whole."""
+    """Since it was last written, which shows that it is whole."""
     with suppress(FileNotFoundError):
-        return archive.stat().st_ctime_ns <= os.stat(_mark_of(archive)).st_mtime_ns
+        return archive.stat().st_mtime_ns <= os.stat(_mark_of(archive)).st_mtime_ns
     return False
 
 

@@ -56,7 +56,7 @@ def plan(call: Invocation, verb: str, access: AgentAccess, cache: Path) -> Cargo
         may_choose = GATED in call.env and _is_offline(call, settings)
         if may_choose and _has_more(call, verb, cache, result):
             env |= {HOME: call.env.get(HOME)} | users_home(call.env)
-    result.env = env
+    result.env, result.unpack_in = env, cache
     if GATED not in call.env:
         result.prepare = lambda _: _repair(cache)
     return result

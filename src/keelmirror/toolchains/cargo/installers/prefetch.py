@@ -55,7 +55,8 @@ def _missing(agent: AgentServices, plan: CargoPlan, releases: Iterable[Target]) 
 
 async def _files(agent: AgentServices, plan: CargoPlan, releases: Iterable[Target]) -> None:
     if plan.downloads and (missing := _missing(agent, plan, releases)):
-        await agent.caches["cargo"].note(await agent.client.prefetch(missing))
+        await agent.caches["cargo"].note(entries := await agent.client.prefetch(missing))
+        plan.to_unpack += entries
 
 
 async def _resolve(agent: AgentServices, plan: CargoPlan) -> None:
