@@ -28,21 +28,30 @@ class AllowedCrates:
         self._asking, self._misses = _thread.allocate_lock(), 0
 
     def clears(self, folder: str, ask: Callable[[], dict[str, bytes]]) -> bool:
-        """The agent may still be fetching, so it is asked again after ever more misses."""
         home, _, below = folder.partition(_SOURCES)
-        if below.count("/") != 1:
-            return False
-        with self._asking:
-            if (name := below.rpartition("/")[2].lower()) not in self._digests:
-                self._misses += 1
-                if self._misses.bit_count() == 1:
-                    self._digests = ask()
-        if not (digest := self._digests.get(name)):
+        if not (digest := self._digest_for(below, ask)):
             return False
         try:
             return _is_unedited(folder) and _digest_of(f"{home}{_ARCHIVES}{below}.crate") == digest
         except OSError:
             return False
+
+    def clears_archive(self, path: str, fd: int, ask: Callable[[], dict[str, bytes]]) -> bool:
+        """Cargo opens each cached one, if only to see that it is not empty."""
+        below = path.partition(_ARCHIVES)[2]
+        digest = below.endswith(".crate") and self._digest_for(below.removesuffix(".crate"), ask)
+        return bool(digest) and _digest_of(f"/proc/self/fd/{fd}") == digest
+
+    def _digest_for(self, below: str, ask: Callable[[], dict[str, bytes]]) -> bytes | None:
+        """The agent may still be fetching, so it is asked again after ever more misses."""
+        if below.count("/") != 1:
+            return None
+        with self._asking:
+            if (name := below.rpartition("/")[2].lower()) not in self._digests:
+                self._misses += 1
+                if self._misses.bit_count() == 1:
+                    self._digests = ask()
+        return self._digests.get(name)
 
 
 def _is_unedited(folder: str) -> bool:

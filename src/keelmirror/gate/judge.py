@@ -17,6 +17,7 @@ import time
 from keelmirror.gate import bytecode, marks, outputs
 from keelmirror.gate.bare_installs import BareInstalls
 from keelmirror.gate.builds import BEFORE_TASK, JVM, SPAWNER, Build, Builds
+from keelmirror.gate.crates import AllowedCrates
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.line import AgentLine
 from keelmirror.gate.magics import ARCHIVES, is_plain_script
@@ -89,6 +90,7 @@ class GateJudge:
         self._outputs, self._own_copies = outputs.Outputs(), OwnCopies()
         self._telling_copies, self._bare_installs = _thread.allocate_lock(), BareInstalls()
         self._round, self._builds = 0, Builds(_lineage, forget)  # of verdicts, until forgotten
+        self._crates = AllowedCrates()  # for their archives
         self._packed: dict[str, bytes] = {}  # what each allowed archive is, by its path
         self._first = Command(0)  # for a daemon that has outlived them all
         self._watching, self._watched = _thread.allocate_lock(), set[bytes | None]()
@@ -415,6 +417,14 @@ class GateJudge:
         key = file, is_new
         if (key, _ANYONE) in allowed or self._is_cleared_zip(file, command):
             return True
+        if (
+            is_install
+            and self._commands
+            and self._crates.clears_archive(
+                path, fd, lambda: self._ask({"crates": True}, command)["crates"]
+            )
+        ):
+            return True
         # What `cat` may read in a cache, its installer may not be allowed to take from there.
         program = reader, command_line(pid)
         if (key, _BYSTANDERS if program in self._bystanders else program) in allowed:
@@ -616,6 +626,7 @@ class GateJudge:
     def forget_verdicts(self) -> None:
         self._round += 1  # twice, so that no answer from before counts for the new round
         self._folders.forget_answers()
+        self._crates = AllowedCrates()
         self._archives, self._bystanders, self._zips = set(), set(), {}
         if len(self._packed) > _MOST_PROGRAMS:
             self._packed = {}

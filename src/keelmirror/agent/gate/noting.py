@@ -1,10 +1,8 @@
 """Noting what the gate has had judged, for the report of the command that it asks about."""
 
 from collections.abc import Awaitable, Collection, Iterable, Sequence
-from contextlib import suppress
 from contextvars import ContextVar
 
-from keelmirror.agent.base.callers import Process
 from keelmirror.agent.gate.answers import Message
 from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.agent.state.commands import Command, Commands
@@ -27,12 +25,11 @@ async def noted(
     above, archive = list[Command](), question.get("archive", "")
     is_at_end = "installs" in question or "trees" in question or question.get("left")
     if commands and (is_at_end or "starting" in question or archive.endswith(_RUN_IN_PLACE)):
-        with suppress(OSError):  # it has been killed
-            above = commands.above(Process(question["pid"]))
+        above = [*filter(None, [commands.nearest(question["pid"])])]
     _report.set(above[0].report if above and is_at_end else None)
     _counts_all.set("installs" in question)
     answer = await answering
-    for report in (it.report for it in above[:1]):
+    for report in (it.report for it in above):
         report.archives += [archive] * bool(archive and not answer.get("stops"))
         if install := answer.get("install"):
             report.has_installer = True

@@ -105,6 +105,13 @@ class Commands:
     def above(self, process: Process) -> list[Command]:
         return [it for each in process.lineage if (it := self._running.get((each.pid, True)))]
 
+    def nearest(self, pid: int) -> Command | None:
+        """The first of `above`, without reading the processes beyond it."""
+        with suppress(OSError):  # it has ended
+            while pid and (pid, True) not in self._running:
+                pid = Process(pid).parent
+        return self._running.get((pid, True))
+
     def verb_above(self, process: Process) -> str:
         nearest = self.above(process)[:1]
         return "".join(it.installer.verb(it.call) for it in nearest if it.installer and it.call)

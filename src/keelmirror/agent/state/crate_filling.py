@@ -128,9 +128,8 @@ def _write(places: Sequence[_Place], contents: list[bytes | memoryview | Path]) 
             actions = bytes([files.COPY]) * len(executable)
             to = os.fsencode(folder)
             placings.append(files.Placing(b"", to, paths, actions, tar, spans + executable))
-        partial_archive = os.fsencode(
-            f"{os.path.dirname(archive)}.part/{os.path.basename(archive)}"
-        )
+        registry, name = os.path.split(archive)
+        partial_archive = os.fsencode(f"{registry}.part/{name}")
         marks.append(files.NewEntry(partial_archive, content, 0o666))
         marks.append(files.NewEntry(os.fsencode(f"{folder}/{UNPACKED}"), b'{"v":1}', 0o666))
         moves.append(files.Move(partial_archive, os.fsencode(archive)))

@@ -72,20 +72,22 @@ async def serve_file(exchange: Exchange) -> web.StreamResponse:
         if error.cause is Cause.REVOKED and not gradle:
             raise await stopped_poms.refusal_of(exchange, file, error.refusals) from None
         raise
+    content = None
     if isinstance(response, web.Response) and response.status == 200:
         _add_checksum(response)
+        content = response.body if isinstance(response.body, bytes) else None
     if is_pom and gradle:
-        await _require_optional_jar(exchange, file)
+        await _require_optional_jar(exchange, file, content)
     return response
 
 
-async def _require_optional_jar(exchange: Exchange, pom: Target) -> None:
+async def _require_optional_jar(exchange: Exchange, pom: Target, content: bytes | None) -> None:
     """Gradle takes a jar that the POM does not promise, and goes on without it after any error.
     So it gets that POM only if the jar can be had.
     """
     name = str(pom.filename).removesuffix("pom") + "jar"  # a build may be named by its commit
     jar = Target("maven", pom.project, pom.version, name)
-    if not await has_no_code(exchange, pom) or graph.was_just_absent(jar):
+    if not await has_no_code(exchange, pom, content) or graph.was_just_absent(jar):
         return
     lacking = {it.position: it.cause for it in await exchange.verdicts([jar, jar.release])}
     # A release is unlisted while intake has seen one of its files, and not admitted it.

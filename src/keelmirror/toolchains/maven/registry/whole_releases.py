@@ -32,8 +32,8 @@ def without_pom(offers: list[Offer]) -> list[Offer]:
     return [it for it in offers if it.entry.version not in described]
 
 
-async def has_no_code(exchange: Exchange, file: Target) -> bool:
+async def has_no_code(exchange: Exchange, file: Target, content: bytes | None = None) -> bool:
     with suppress(ValueError):
-        pom = read_pom(await exchange.content(file))
+        pom = read_pom(content or await exchange.content(file))
         return pom.own.type == "pom" or pom.document.find(".//relocation") is not None
     return False

@@ -15,7 +15,7 @@ _SIZES = range(1 << 15, 1 << 27)  # bytes. A smaller jar has few, and a larger o
 
 
 def without_classes(jar: Path) -> BytesIO | None:
-    """The same bytes with a shorter list of members. None for any but a zip of the plainest form."""
+    """The same bytes with a shorter list of members. None unless it is a plain zip."""
     with open_regular(jar) as file:
         if file.seek(0, 2) not in _SIZES or file.seek(0):
             return None
