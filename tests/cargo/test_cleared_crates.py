@@ -85,3 +85,16 @@ async def test_the_agent_names_only_what_is_allowed(shared_cluster, tmp_path, na
         verdicts = Verdicts(SimpleNamespace(home=tmp_path, **parts))
         answer = await allowed_crates(verdicts, Asker(None), {"pid": 0, "since": 0})
     assert answer["crates"] == {files[0].stem: sha256(files[0].read_bytes()).digest()}
+
+
+def test_an_archive_is_cleared_only_by_its_bytes_and_its_name(unpacked):
+    crates, archive = AllowedCrates(), next(unpacked.parents[2].glob("cache/*/*"))
+
+    def clears(path):
+        with archive.open("rb") as file:
+            return crates.clears_archive(str(path), file.fileno(), ALLOWED.copy)
+
+    assert clears(archive)
+    assert not (clears(archive.with_name("other-1.0.0.crate")) or clears(unpacked / archive.name))
+    archive.write_text("other")
+    assert not (clears(archive) or crates.clears(str(unpacked), ALLOWED.copy))
