@@ -117,6 +117,9 @@ class ProxyListener:
                 connection.send(ESTABLISHED)
                 caller.reuses = True
                 if (await _peek(connection)).startswith(_TLS_HANDSHAKE):
+                    if "T" in os.environ.get("XX", ""):
+                        await asyncio.get_running_loop().connect_accepted_socket(direct, connection.dup(), ssl=_context(self._ca, host))
+                        return
                     await serve_tls(connection, _context(self._ca, host), direct)
                     return
             await _hand_over(connection, direct)
