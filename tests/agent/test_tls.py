@@ -8,8 +8,7 @@ import ssl
 import pytest
 
 from keelmirror.agent.base import ca
-from keelmirror.agent.front import _context
-from keelmirror.agent.proxy.tls import serve_tls
+from keelmirror.agent.front import _context, _hand_over
 
 HOST = "registry.npmjs.org"
 
@@ -31,7 +30,7 @@ def serve(pem, handler):
     async def accept():
         with ours:
             protocol = asyncio.StreamReaderProtocol(asyncio.StreamReader(), handler)
-            await serve_tls(ours, _context(pem, HOST), lambda: protocol)
+            await _hand_over(ours, lambda: protocol, _context(pem, HOST))
 
     return theirs, asyncio.create_task(accept())
 
@@ -79,10 +78,10 @@ async def test_a_caller_can_tell_a_cut_answer_from_a_whole_one(pem, is_whole):
     assert await asyncio.to_thread(ask) == (b"asked\n" if is_whole else None)
 
 
-async def test_a_garbled_handshake_gets_an_alert(pem):
+async def test_a_garbled_handshake_ends_the_connection(pem):
     sock, accepting = serve(pem, echo)
     with sock:
         sock.sendall(b"\x16\x03\x01\x00\x04\x01\x00\x00\x00")
         with pytest.raises(ssl.SSLError):
             await accepting
-        assert sock.recv(1) == b"\x15"
+        assert await asyncio.to_thread(sock.recv, 1) in (b"", b"\x15")  # with an alert or without

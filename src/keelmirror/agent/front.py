@@ -21,7 +21,6 @@ from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.agent.proxy.direct import DirectAnswers
 from keelmirror.agent.proxy.docker import DOCKER
 from keelmirror.agent.proxy.forwarding import END_OF_HEAD, ESTABLISHED, forward, is_forwarded
-from keelmirror.agent.proxy.tls import serve_tls
 from keelmirror.agent.state.commands import Commands
 from keelmirror.agent.state.service import Service
 
@@ -117,18 +116,17 @@ class ProxyListener:
                 connection.send(ESTABLISHED)
                 caller.reuses = True
                 if (await _peek(connection)).startswith(_TLS_HANDSHAKE):
-                    if "T" in os.environ.get("XX", ""):
-                        await asyncio.get_running_loop().connect_accepted_socket(direct, connection.dup(), ssl=_context(self._ca, host))
-                        return
-                    await serve_tls(connection, _context(self._ca, host), direct)
+                    await _hand_over(connection, direct, _context(self._ca, host))
                     return
             await _hand_over(connection, direct)
 
 
-async def _hand_over(connection: socket.socket, protocols: Protocols) -> None:
+async def _hand_over(
+    connection: socket.socket, protocols: Protocols, tls: ssl.SSLContext | None = None
+) -> None:
     # The transport gets a descriptor of its own, and closes that itself.
     loop = asyncio.get_running_loop()
-    await loop.connect_accepted_socket(protocols, connection.dup())
+    await loop.connect_accepted_socket(protocols, connection.dup(), ssl=tls)
 
 
 async def _peek_head(connection: socket.socket) -> bytes:

@@ -61,7 +61,7 @@ async def serve(
     """`secret` is its CA."""
     # An install makes few cycles, and many objects that last until its end.
     gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
-    sys.setswitchinterval(0.005 if "S" in os.environ.get("XX", "") else _SWITCH_SECONDS)
+    sys.setswitchinterval(_SWITCH_SECONDS)
     services = Services(folder, agent)
     async with AsyncExitStack() as stack:
         stack.enter_context(private)

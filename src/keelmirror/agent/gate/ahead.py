@@ -7,7 +7,6 @@ while the installer waits for each. This decides nothing: the judge only remembe
 import os
 from collections.abc import Iterator
 from contextlib import suppress
-from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.gate import marks
@@ -19,12 +18,10 @@ from keelmirror.toolchains.scan.unpacked import Unpacked, unpacked_in
 
 def packages_around(ecosystem: str, call: Invocation) -> Iterator[Holding]:
     programs = [call.program]
-    if ecosystem == "npm":
-        programs += filter(None, [real_program("node", call.env)])
     if ecosystem == "pypi":
         python = call.env.get("UV_PYTHON", "")
         programs += filter(None, [real_program(python if "/" in python else "python3", call.env)])
-    folders = {str(call.cwd), *(str(at) for it in programs for at in Path(real_path(it)).parents)}
+    folders = {str(call.cwd), *(os.path.dirname(real_path(it)) for it in programs)}
     places = {("pypi", site) for it in folders for site in marks.sites_beside(it)}
     for folder in folders:
         with suppress(OSError):

@@ -94,7 +94,7 @@ class LaunchServer:
             writer.write(launcher.encoded(message))
             # `keel install` needs no HTTP server loaded, and as a rule nor do its builds.
             if fields.get("how") != "install" and not (command and command.runs_builds):
-                pause = 0.08 * ("B" in os.environ.get("XX", "")) if command and command.installer else _SHORT_COMMAND_SECONDS
+                pause = 0 if command and command.installer else _SHORT_COMMAND_SECONDS
                 asyncio.get_running_loop().call_later(pause, self.preparer.idle.set)
 
         installs.begin()

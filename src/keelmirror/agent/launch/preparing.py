@@ -44,9 +44,6 @@ FIRST_ANSWER, LATER_ANSWER = 5.0, 1.0  # the same, for an answer while its beat 
 FIRST_LOOK = 10.0  # the same, on a machine that has never had any
 SENDING = 0.01  # seconds, by when a prefetch's first requests are on their way
 _WAITING = 0.04  # by when a command has started, unless it waits for a mirror
-import os
-X = os.environ.get("XX", "")
-_FOR_SURROUNDINGS = 0.15
 _REMEMBERED = 1000
 LEAST_ROOM = 4 << 20  # bytes
 
@@ -82,14 +79,11 @@ class Preparer:
             await current
             await self._check_caches(service, command)
 
-    async def _prove_surroundings(
-        self, service: Service, ecosystem: str, call: Invocation
-    ) -> list[asyncio.Task[Any]]:
+    async def _prove_surroundings(self, service: Service, ecosystem: str, call: Invocation) -> None:
         """Returns once they are read, which beside other threads would take ten times as long."""
         with suppress(*READ_ERRORS):
             around = await asyncio.to_thread(list, packages_around(ecosystem, call))
-            return [self.start(service.judge.stopped_in_use(around))]
-        return []
+            self.start(service.judge.stopped_in_use(around))
 
     def _refresh(self, service: Service, command: Command) -> asyncio.Task[object]:
         return self.start(service.client.refresh(current=command.catching_up or True))
@@ -112,10 +106,9 @@ class Preparer:
         # Reading and prefetching go on while the round trip for the current index is under way.
         current = self._refresh(service, command)
         command.offline = not installer.installs(call) and await self._is_offline(service, current)
-        proving = []
         if command.gated and not command.offline and call.program not in self._surrounded:
             self._surrounded.append(call.program)
-            proving = await self._prove_surroundings(service, installer.ecosystem, call)
+            await self._prove_surroundings(service, installer.ecosystem, call)
         cache, usual = service.caches[installer.ecosystem], caches.folder_for(command.gated)
         root = caches.empty if command.offline else _with_room(usual, installer, call, command)
         if installer.may_start_itself(call) and not command.offline:
@@ -127,9 +120,6 @@ class Preparer:
         if command.offline:
             plan.env |= plan.offline or {}
             return plan
-        if proving and "A" in X:
-            self.idle.set() if "I" in X else None
-            await asyncio.wait(proving, timeout=_FOR_SURROUNDINGS)
         await self._work_ahead(service, installer, call, command, plan)
         if plan.prepare and not command.resumed:
             await cache.change(partial(plan.prepare, command.ending))
@@ -197,7 +187,7 @@ class Preparer:
             await move_locked_names(service.client, plan.locked, call)
         if plan.fetches_ahead:
             self.start(_prefetch(service, installer.ecosystem, call, plan, command.catching_up))
-            asyncio.get_running_loop().call_later(0.2 if "B" in X else _WAITING, self.idle.set)
+            asyncio.get_running_loop().call_later(_WAITING, self.idle.set)
         # It shares the prefetch's proofs, and as a rule leaves the gate nothing to ask for.
         self.start(_prove_locked(service, plan))
 
