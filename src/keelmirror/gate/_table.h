@@ -22,6 +22,7 @@ enum { NO, YES, THIS_ONCE, AGAIN, QUIET }; /* answers, as in plain_loop.py */
 enum { KNOWN = 1 << 17, WAYS = 4, RECENT = 1 << 14, AGES = 1 << 12, RULES = 1 << 16 };
 enum { MORE = 24 }; /* the room for a further name behind a path */
 enum { HEAD = 512, MAGICS = 16, PATTERNS = 24, PATTERN = 32, LISTING = 2048, MANY_NAMES = 200, MOST_NAMES = 4000 };
+enum { HASH_NAME = 126, FEW_HASHES = 8 }; /* the letters in a name of pnpm's store, and so many names */
 enum { ZIP_TAIL = 22 + 0xFFFF, TRUSTED_NS = 10000000, LARGE_TRUSTED_NS = 500000000, SETTLED_NS = 20000000, SILENT_NS = 2000000000 };
 #define NO_PATH 0xcbf29ce484222325u /* the hash of the root, whose path is empty */
 #define LARGE_FRAME static __attribute__((noinline)) /* a signal handler's stack may be small */
@@ -183,10 +184,11 @@ static inline bool is_new(int64_t written, int64_t time) { return written > time
 enum listed { ORDINARY, BYTECODES, SOURCES };
 
 /* Whether it has no name by which the judges could take it for anything. `names` counts them, and is
- * 0 after such a name. One that is huge is left to the judges. */
+ * 0 after such a name. One that is huge is left to the judges. A part of pnpm's store counts as
+ * large: it is read while it is filled, and its names are so long that few make a listing slow. */
 LARGE_FRAME bool is_unmarked(struct table *table, int above, const char *folder, enum listed kind, int *names) {
     _Alignas(8) char listing[LISTING];
-    int fd = syscall(SYS_openat, above, folder, O_RDONLY | O_DIRECTORY | O_CLOEXEC), others = 0;
+    int fd = syscall(SYS_openat, above, folder, O_RDONLY | O_DIRECTORY | O_CLOEXEC), others = 0, hashes = 0;
     long size = -1;
     bool is_marked = false;
     while (fd >= 0 && !is_marked && *names < MOST_NAMES && (size = syscall(SYS_getdents64, fd, listing, sizeof listing)) > 0)
@@ -194,12 +196,14 @@ LARGE_FRAME bool is_unmarked(struct table *table, int above, const char *folder,
             bool may_be_link = it->d_type == DT_LNK || it->d_type == DT_UNKNOWN;
             char *name = (char *)it + offsetof(struct dirent64, d_type), *end = name; /* just before d_name */
             for (*name = '/'; *end;) end++;
+            hashes += end - name > HASH_NAME;
             is_marked |= kind == SOURCES ? may_be_link && fits("yp.", name, end)
                 : fits("cyp.", name, end) ? kind != BYTECODES
                 : (may_be_link && IS_MODULES(name, end)) || fits_any(table->held, name, end);
         }
     is_marked |= !size && kind == BYTECODES && !is_unmarked(table, fd, "..", SOURCES, &others);
     if (fd >= 0) syscall(SYS_close, fd);
+    if (hashes >= FEW_HASHES && hashes + 2 == *names) *names += MANY_NAMES; /* beside . and .. */
     if (is_marked || kind == BYTECODES) *names = 0;
     return !size && !is_marked;
 }
