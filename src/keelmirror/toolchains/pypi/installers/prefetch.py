@@ -64,7 +64,7 @@ async def _tree(agent: AgentServices, wanted: Mapping[str, str]) -> None:
     from keelmirror.toolchains.pypi.installers.guessing import Need, likely_file, needs
 
     level, seen = [Need(*it) for it in wanted.items()], {*wanted}
-    downloads = []
+    downloads = list[asyncio.Task[object]]()
     try:
         while level and len(seen) < MOST_GUESSES:
             projects = [Target("pypi", it.project) for it in level]
@@ -78,6 +78,9 @@ async def _tree(agent: AgentServices, wanted: Mapping[str, str]) -> None:
                 files = [Target.of(best) for _, best in guesses if best.size <= LARGEST_GUESS]
                 files = [it for it in files if not agent.caches["pypi"].has_served(it)]
                 downloads.append(asyncio.create_task(client.prefetch(files)))
+                # Once they are installed, the gate asks about them by these names.
+                proving = client.verdicts([it.release for it in files], seeks_stops=True)
+                downloads.append(asyncio.create_task(proving))
                 parts = {best.metadata for _, best in guesses}.union(*map(listing_blobs, found))
                 blobs = await client.blobs_ahead(filter(None, parts))
             following = {
