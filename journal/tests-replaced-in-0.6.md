@@ -114,3 +114,10 @@ Another engineer has checked them. The deep folder's ordinary work is asserted i
 | Test | What has changed |
 |---|---|
 | `test_a_stop_of_a_crate_that_is_already_compiled_ends_the_build` and `test_no_program_starts_below_a_cargo_once_the_gate_hears_of_such_a_stop` in tests/cargo/test_cleared_crates.py, and the known bug's test | The second set a field of the gate's that has gone. tests/installers/test_late_stops.py has `cargo build`, `cargo run` from vendored sources and a Cargo started by its path. Each also asserts that no program was linked |
+
+## The proxy
+
+| Test | What has changed |
+|---|---|
+| `test_an_encoded_plain_answer_counts_by_what_it_decodes_to` in tests/installers/test_other_sites.py | Its two cases are now one test, with three more codings |
+| `test_a_garbled_handshake_gets_an_alert` in tests/agent/test_tls.py | It asks less. The agent's own TLS transport [is deleted](each-installer-beside-its-floor.md), and asyncio's closes the connection with no alert. As `test_a_garbled_handshake_ends_the_connection` it expects the error and the end |
