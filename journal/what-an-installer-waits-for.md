@@ -85,7 +85,7 @@ A third series took one change out at a time, in five rounds under a load of 120
 | With handshakes on the loop | 1.97 (1.91-4.90) | 1.59 |
 
 **So the last three have not shown that they shorten a whole install**, and may lengthen it. They stay for now, since the figures above were taken with them.
-Time them on an idle machine, and delete `agent/proxy/tls.py` if it gains nothing there.
+[A later series](each-installer-beside-its-floor.md#tried-with-no-gain) showed no gain either, and the threaded handshakes are deleted.
 
 Others, in three alternating rounds under that load:
 
