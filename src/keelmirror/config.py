@@ -272,6 +272,7 @@ class NodeConfig(Section, frozen=True):
     intake: IntakeConfig | None = None
 
 
+@lru_cache(1)  # a command reads its configuration for its early connection, and again later
 def _parse_toml(text: str) -> dict[str, Any]:
     """With 120 mirrors, Python's own parser was a fifth of a cold install's CPU."""
     try:

@@ -34,6 +34,17 @@ class Evidence:
             (found.keys, found.version) >= self._floor and self._state.is_recent(found.dated)
         )
 
+    def lacking(self, prefixes: Iterable[bytes]) -> list[bytes]:
+        """Those without a usable finding."""
+        head, get = self._state.head, self.findings.get
+        keys, record = (head.keys, head.record) if head else (None, None)
+        return [
+            key
+            for key in prefixes
+            if not (it := get(key))
+            or not ((it.record == record and it.keys == keys) or self.usable(it))
+        ]
+
     def leaves(self, prefixes: Iterable[bytes]) -> list[Leaf]:
         return [leaf for prefix in prefixes for leaf in self.findings[prefix].leaves]
 

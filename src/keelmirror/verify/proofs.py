@@ -68,6 +68,8 @@ def verify(
 
 
 def _leaves(rows: list[Row], pending: Sequence[Row]) -> list[Leaf]:
+    if len(rows) == 1 and not pending:
+        return decode_leaves(rows[0][1])
     leaves = []
     for _, row in restated(rows, pending):
         leaves += decode_leaves(row)

@@ -140,7 +140,11 @@ def as_installed(leaves: Sequence[Leaf]) -> list[Leaf]:
 
 def allowed_files(leaves: Sequence[Leaf]) -> list[Entry]:
     """The entries whose own verdict is ALLOWED."""
-    return [leaf for leaf in leaves if type(leaf) is Entry and leaf.state is _ALLOWED]
+    files = []  # as a rule one, for which a comprehension would take twice as long
+    for leaf in leaves:
+        if type(leaf) is Entry and leaf.state is _ALLOWED:
+            files.append(leaf)
+    return files
 
 
 def unfinished_releases(leaves: Sequence[Leaf]) -> list[Release]:

@@ -121,13 +121,13 @@ class Fetcher:
         Returns False, with no finding for some, if no mirror delivered in time.
         """
         facts, findings = self._link.facts, evidence.findings
-        lacking = [key for key in dict.fromkeys(prefixes) if not evidence.usable(findings.get(key))]
+        lacking = evidence.lacking(dict.fromkeys(prefixes))
         shares = bool(downloads and downloads.caches)
         if self._underway and (shares or (evidence.use_facts and not downloads)):
             seconds = patience.optional_seconds()
             if not await self.await_others(lacking, seconds, files=shares):
                 patience.wasted += seconds
-        if evidence.use_facts:
+        if evidence.use_facts and facts.version:
             known = {key: found for key in lacking if (found := facts.get(key))}
             findings.update(known)
             lacking = [key for key in lacking if not evidence.usable(known.get(key))]
