@@ -39,9 +39,28 @@ My first attempt to reproduce it showed no collapse, since the process that fork
 
 At first only the search left out the waits for a core, and not the call that waited for it. On a loaded machine a test of outages then failed: the call gave up while its search went on. Both now count alike.
 
+## The order of the slots
+
+At first one who had waited long looked less often, so new commands went first. [In the whole fleet](where-the-time-goes.md#raising-the-load-a-third-time) some then waited 90 s.
+
+Commands that begin to wait in the same quarter of a second are now a group. One of each binds a name with the group and the present second in it, and a command tries for a slot only if it finds no such name of an older group.
+So the queue needs no shared file or process, and a paused command's name lapses within 2 s. The two oldest groups compete, so that no slot is idle.
+
+242 processes each took a slot and computed for 80 ms on one core. They came at twice its capacity for 8 s, and then at a quarter of it. One run each, on a busy machine:
+
+| | Wait: p50, p99, last, s | The last slow one ended at, s | CPU while waiting, ms |
+|---|---|---|---|
+| Before | 2.8, 19.0, 20.3 | 21 | 3.4 |
+| In order | 6.7, 12.6, 12.9 | 24 | 6.8 |
+| The floor, for the last | 9 | 20 | |
+
+The median is worse, as it must be. **No order shortens the recovery**, which is the backlog divided by the spare capacity. The fleet's ramp left about 20,000 installs, and 1,250 a second to spare: 16 s if all machines had had equal shares.
+The goal of 10 s needs cheaper installs, or refusals.
+
+Two versions failed. With a pause of 0.6 s behind the front, slots were idle and the backlog never shrank. Counting all older groups, to set the pause, cost each process 27 ms. It now looks for eight of them.
+
 ## What it does not cover
 
+- A command that is not starved when it starts does not queue, and so passes those that do.
 - An agent that is late by its own work, and not for want of a core, still runs into its timeout. That is what takes work off it.
-- Slots are not given out in the order of arrival: one who has waited long looks less often. [In the whole fleet](where-the-time-goes.md#raising-the-load-a-third-time) no install failed at eight times the load, but some waited 90 s.
-  A queue would need a file or a process that all users share.
 - What a hypervisor withholds is no wait for a core. It shows only as a late timer, which holds hedges back for up to a second.

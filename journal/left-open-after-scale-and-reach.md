@@ -12,7 +12,6 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 - Install reports made a warm install of 500 packages 9% slower without an agent, and 14% with one ([the runs](install-reports.md#measured)). It is not profiled. Small real projects were also 35 to 115 ms slower than before, in runs that were not in turn.
 - Warm under `keel run`, the held-out projects went from 1.46 to 1.57 times their installer's time. The seconds fell, and the bare installers' fell more.
 - The 40 ms between a saturated mirror's handshakes [have shown no gain](a-saturated-mirrors-loop.md#results) in goodput. Time that on a quiet machine, and delete it if it does not earn its lines.
-- The commands of a starved host do not get their turns in order, so some waited 90 s.
 
 ## Smaller faults
 

@@ -24,7 +24,8 @@ It costs a far client one datagram and 1 ms. The round trip itself is left as me
 | With the second question, in the same seconds as the first row | 1.4 | 89% | 87 |
 | The same, in seconds in which the hosts withheld under 5% | 1.14 | 89% | 72 |
 
-In another run, 4% of calm installs still dialled four times or more, and made 0.5 of its 1.6 dials. I take those for stalls between the two answers, and did not trace them.
+In another run, 4% of calm installs still dialled four times or more, and made 0.5 of its 1.6 dials. I traced those later, by pausing a mirror for 10 to 80 ms at a time. The client looked for the second answer for only 1 ms, and not at all if the
+hint had come first over TCP. It now looks for up to 4 ms on both ways. Of the starts that met such a pause, 14 of 194 took four connections or more before, and 5 of 231 after. The fleet has not run again.
 
 ## CPU
 
@@ -45,6 +46,25 @@ The aim was to halve it, and that is **missed**. What stands in the way:
 - The profile is flat. Beside TLS, no function has over 2 ms.
 - About 7 ms are the harness's: a forked process copies 2,700 pages as it goes. With those copied beforehand, the median was 52 ms for 59. I left the harness as it is, so that runs compare.
 - A proof that is checked wholly in C would save about 2 ms more, and would decide in C what is acceptable. Not built.
+
+### A second look
+
+A cold install of 867 files and 0.8 MB, by itself, took 41 ms on an idle core, of which 33 were its CPU.
+
+| | ms |
+|---|---|
+| The configuration, the event loop, the root's signatures and the client's objects | 4.3 |
+| Finding the region, and hints | 3.2 |
+| The TLS context, and both halves of the handshake with the machine's P-384 | 5.5 |
+| The files' keys, and the request | 3.6 |
+| The beat, the proof, and the time | 7.7 |
+| Hashing and handing over the files | 2.3 |
+| The verdict, saving the beat, and the last check | 6.5 |
+
+So the fleet's 71 ms and its 24 ms of "start" seem to be the same work on cores that were half as fast. This machine too takes 58 ms when its other cores are busy.
+Not parsing the configuration twice, and four calls fewer for each file, took 57.8, 59.4 and 58.0 ms to 56.7, 57.7 and 55.4, side by side with 120 installs each. That is 3%, and the aim of a half stays **missed**.
+What is left for each file is some 40 calls in Python, of which none is over 2% of the install. Halving it would take the proof and the verdict into C.
+An install from afar computes a fifth to a third less, since it [runs one race](round-trips-to-another-region.md).
 
 ## Without the authority
 

@@ -164,4 +164,4 @@ The whole burst ran again with room below 16 and requests of 2,000 files, on see
 - **Files of PyPI's sizes** cannot meet the burst's goal. At 140 kB a file it asks for 140 GB/s, and the whole fleet's links carry 150, of which the mixed peak uses 35.
 - **A file of far over 16 MiB** still waits for 40% of the timeout in a region that is stalled and gives hints. From outside, that looks like a region that is fetching its one copy over a full link.
 - **A machine that is short of cores** tried every mirror at 40% of its timeout. That has [a design of its own](a-host-short-of-cpu.md).
-- A hedge asks for the files in the same order as the first attempt, so both send the same bytes. Asking in reverse would make a trial on a slow link useful. Not built.
+- A hedge asked for the files in the same order as the first attempt, so both sent the same bytes. That, and `region`, were [taken up later](round-trips-to-another-region.md).
