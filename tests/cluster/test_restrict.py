@@ -67,7 +67,7 @@ def acme(shared_cluster, tmp_path_factory):
     ledger, public = npm_tarball(folder, "@acme/pay-ledger"), npm_tarball(folder, "open")
     cluster.publish(ledger, public)
     it = Acme(cluster=cluster, folder=folder, ledger=ledger, public=public)
-    it.restrict(PAY, "PyPI/Pay_", "oci/pay/", "--timeout", 120)
+    it.restrict(PAY, "PyPI/Pay_", "oci/pay/", "maven/com.pay", "--timeout", 120)
     cluster.publish(large := npm_tarball(folder, "@acme/pay-large", files=noise))
     it.digests = [sha256(each.read_bytes()).digest() for each in (ledger, large)]
     rights = "--read", PAY, "--read", "pypi/pay-", "--read", "oci/pay/"
@@ -240,6 +240,8 @@ def test_a_token_may_publish_and_stop_what_it_may_not_read(acme, tmp_path):
     (listed := tmp_path / "list.txt").write_text("pay-tool<2\n")
     revoke = "revoke", "--from", listed, "--ecosystem", "pypi", "--reason", "a flaw", "--yes"
     assert "restricted" in acme.keel("security", *revoke, code=3).stderr
+    snapshot = "hold", "pkg:maven/com.pay/app@1-SNAPSHOT", "--reason", "x", "--dry-run"
+    assert "restricted" in acme.keel("security", *snapshot, code=3).stderr
     acme.fetch("team", target)
     acme.keel("security", "revoke", target, "--reason", "a flaw", "--yes")
     assert "a flaw" in acme.fetch("team", target, code=3).stderr

@@ -103,6 +103,7 @@ def with_builds(
     import asyncio
 
     from keelmirror.cli.connecting import run_with_client
+    from keelmirror.client.freshness.refusals import is_restricted, restricted
 
     async def look(client: "Client", _: Path) -> dict[Target, list[Target]]:
         await client.locate()
@@ -123,6 +124,11 @@ def with_builds(
             return newest  # as when upstream cannot say what its builds are
         meant = {}
         for target, leaves in zip(series, found, strict=True):
+            if is_restricted(leaves):  # so its builds are not known
+                if doubts is None:
+                    raise Refused([restricted(target)])
+                doubts.append(restricted(target))
+                continue
             meant[target] = newest.get(target) or target.with_builds(leaves, stopping=stopping)
             upstream = all(it.upstream for it in leaves if type(it) is Project)
             if stopping and upstream and (so_far := await _builds_so_far(client, target, now)):

@@ -26,9 +26,8 @@ class HeadStart:
 
         async def fetch() -> None:
             with suppress(KeelError):  # that call tries again, and then hears of it
-                (
-                    evidence := fetcher.begin()
-                ).access = b""  # it leaves restricted names to that call
+                evidence = fetcher.begin()
+                evidence.access = b""  # so that it leaves restricted names to that call
                 await fetcher.prove(prefixes, evidence, self.patience, self.downloads)
 
         self.task = asyncio.create_task(fetch())

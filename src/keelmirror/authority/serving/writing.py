@@ -92,7 +92,7 @@ async def serve_write(
 
     @_once_a_turn
     def is_granted() -> bool:
-        return grant_of(sequencer.signed_catalog, bearer_token(request)) == grant
+        return grant.is_kept_by(grant_of(sequencer.signed_catalog, bearer_token(request)))
 
     if not is_granted():  # a body can take long to arrive
         raise unauthorized()
