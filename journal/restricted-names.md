@@ -43,11 +43,28 @@ They were compared by reasoning, and only the chosen ones were built.
 One run on a very busy machine, with three replicas in memory and 200,000 projects below `npm/`. `keel restrict npm` returned after 1.5 s, and the last project was refused from then on. The placeholders took 42 s.
 A revocation every 0.1 s took 104 ms at the median and 348 ms at most, against 34 and 64 ms at rest.
 
-Where nothing is restricted, an install makes the same requests and gets the same proofs. A beat has 2 more bytes and a hold 1, and a mirror reads one more key for a proof of absence. That was not timed.
+Where nothing is restricted, an install makes the same requests and gets the same proofs. A beat has 2 more bytes and a hold 1, and a mirror reads one more key for a proof of absence.
 Where anything is, an empty home makes one more request, after its first answer. A warm one makes none.
+
+`keel install --no-agent` of 1,000 small packages, nine times each in turn, on a machine with twice as much work as cores. In the last row, 111 of the packages are restricted and the token may read them.
+The differences are all within the spread, which could hide a cost of a tenth.
+
+| CPU in ms: median (range) | Client, cold | Client, warm | Mirror, cold | Mirror, warm |
+|---|---|---|---|---|
+| The commit before 149a694d | 1,042 (887 to 1,277) | 817 (719 to 933) | 33 (22 to 39) | 24 (17 to 33) |
+| Nothing restricted | 1,006 (866 to 1,241) | 720 (675 to 985) | 32 (15 to 44) | 22 (16 to 32) |
+| Two prefixes restricted | 1,112 (881 to 1,235) | 862 (698 to 941) | 29 (20 to 44) | 24 (17 to 31) |
+
+## What an independent tester found
+
+- `cargo/acme-pay-` left `acme_pay_x` open. I had taken the normal form for the registry's own idea of a name, which for crates it is not.
+- A revocation by a token with a prefix was refused with the name of a restricted image that shared a layer.
+- `keel install`, `keel check` and `keel run` advised another version, as for any hold.
 
 ## Left open
 
+- `keel import` of a folder, by a token that may not read its names, counts files that were there already as imported.
+- A publisher's `keel hold` says that bundled copies could not be looked for, since that takes the scope `revoke` or `audit`.
 - A publisher who knows the SHA-256 of restricted bytes could publish them under an open name without having them, since the leader asks for no upload of what it has. No command does that.
 - A merge of two histories goes by the later decision. So a publisher's release in one can end an earlier hold of that version in the other.
 - Two operators who run `keel restrict` at the same moment, without the same folder, can undo each other's change. Each is shown the list that it saved.

@@ -72,6 +72,10 @@ class Refusal(NamedTuple):
     next_step: str
     position: int = -1  # in the caller's request, or -1 where it concerns them all
 
+    def step_or(self, repair: str) -> str:
+        """The way to another version, if one is known and the name is not restricted."""
+        return self.next_step if not repair or self.reason.startswith(RESTRICTED) else repair
+
     def __str__(self) -> str:
         return f"refused {self.package}: {self.state} ({self.reason})\nnext: {self.next_step}"
 

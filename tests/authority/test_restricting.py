@@ -1,6 +1,7 @@
 """The rules for restricted names, their placeholders, and publishers' own holds."""
 
 import random
+from functools import partial
 
 import msgspec
 import pytest
@@ -14,6 +15,7 @@ from keelmirror.authority.rules.unshared import ALL_VERSIONS
 from keelmirror.catalog.placeholders import PLACEHOLDER, placeholder_key
 from keelmirror.catalog.tables import RESTRICTIONS
 from keelmirror.catalog.view import FORMAT_SETTING
+from keelmirror.cli.listing import read_prefix
 from keelmirror.errors import BadAnswer
 from keelmirror.node.restrictions import NAMING_SETTINGS, redacted
 from keelmirror.trust.policy import GroupRights, JobRule, PeopleRule, SignInPolicy
@@ -23,7 +25,7 @@ from keelmirror.verify.leaves import FORMAT, Project, State, own_key, project_pr
 from keelmirror.verify.proofs import open_branch
 from keelmirror.wire.writes import FinishUpgrade, Stop, Take
 from tests.support.authority import upload
-from tests.support.plans import NOW, ROOT, add, hold, release
+from tests.support.plans import NOW, ROOT, add, digest_of, hold, release
 
 CI, OTHER_CI = (Grant(it, ("read", "publish"), ("pypi/a",)) for it in ("ci", "other"))
 OWN = "pkg:pypi/a@1.0"
@@ -95,15 +97,37 @@ def completed(offline, change=lambda plan: None, **options):
     return sum(it == PLACEHOLDER for it in plan.changes.values())
 
 
+def restriction(offline, prefix):
+    value = msgspec.json.encode({**offline.catalog.view().restrictions, prefix: []})
+    return lambda plan: plan.put_setting(*RESTRICTIONS, value)
+
+
+def test_a_crates_other_spelling_is_restricted_too(offline):
+    keys = {it: own_key(project_prefix("cargo", it)) for it in ("a_pay_x", "a-pay_y", "a_web")}
+    offline.put({key: Project("cargo", name) for name, key in keys.items()})
+    completed(offline, restriction(offline, prefix := read_prefix("cargo/A_pay-")))
+    view, names = offline.catalog.view(), [f"cargo/{it}" for it in keys]
+    assert [bool(view.at(placeholder_key(it))) for it in keys.values()] == [True, True, False]
+    assert [*map(ReadAccess((prefix,)).may_read, names)] == [False, False, True]
+    assert all(map(ReadAccess((prefix,), (prefix,)).may_read, names))
+
+
+def test_a_stop_that_reaches_too_far_does_not_name_a_restricted_package(offline):
+    offline.write(own := add("a", seed="same"), add("pay-x", seed="same"))
+    completed(offline, restriction(offline, "pypi/pay-"))
+    team = Grant("team", ("read", "revoke"), ("pypi/a",))
+    for target in (OWN, digest_of(own)):
+        op = Stop("revoke", target, "a flaw")
+        assert "a restricted package, which has" in offline.objection(op, grant=team)
+        assert "pypi/pay-x" in offline.objection(op, grant=replace(team, reads=("pypi/pay-",)))
+
+
 def projects(names):
     return {own_key(project_prefix("npm", it)): Project("npm", it) for it in names}
 
 
 def test_many_projects_get_placeholders_in_slices_and_then_no_proof_shows_one(offline):
-    def restrict(prefix):
-        value = msgspec.json.encode({**offline.catalog.view().restrictions, prefix: []})
-        return lambda plan: plan.put_setting(*RESTRICTIONS, value)
-
+    restrict = partial(restriction, offline)
     closed = projects(f"pay-{it}" for it in range(3 * restricting.SLICE))
     offline.put(closed | projects(["key", "open"]))
     assert completed(offline) == 0

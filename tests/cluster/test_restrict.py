@@ -175,7 +175,10 @@ def test_a_real_installer_gets_it_only_with_the_right(acme, tmp_path):
     acme.keel("team", "install", cwd=tmp_path)
     for home, words in (("guest", ()), ("fresh", ("--no-agent",)), ("team", ("--no-agent",))):
         said = acme.keel("guest", "install", *words, home=home, cwd=tmp_path, code=3)
-        assert "restricted" in said.output
+        assert "restricted" in said.output and "next: ask an admin" in said.output
+    for words in (["check", "package-lock.json"], ["run", "--", "npm", "ci", "--no-audit"]):
+        said = acme.keel("guest", *words, cwd=tmp_path, code=3).output
+        assert "next: ask an admin" in said and "npm update" not in said
 
 
 def test_a_shared_cache_gets_nothing_restricted(acme, tmp_path):

@@ -8,7 +8,7 @@ import click
 from msgspec.structs import replace
 from yarl import URL
 
-from keelmirror.cli.listing import name_prefix
+from keelmirror.cli.listing import read_prefix
 from keelmirror.cli.options import FILE, dir_option, timeout_option
 from keelmirror.cli.report import count, say
 from keelmirror.cluster.operations import operating
@@ -122,7 +122,7 @@ def _checked(policy: SignInPolicy) -> SignInPolicy:
 
 
 def _starts(prefixes: tuple[str, ...]) -> tuple[str, ...]:
-    return tuple(map(name_prefix, prefixes))
+    return tuple(map(read_prefix, prefixes))
 
 
 def _normal(names: tuple[str, ...]) -> tuple[str, ...]:

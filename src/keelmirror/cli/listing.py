@@ -11,12 +11,18 @@ from keelmirror.cli.report import count, finish, note, table
 from keelmirror.config import load_client_config
 from keelmirror.ecosystems.reserving import normal_prefix
 from keelmirror.incident.space import read_usage
+from keelmirror.trust.restrictions import folded
 
 PREFIXES = "A PREFIX is how names start, such as npm, npm/@acme/ or pypi/acme-."
 
 
 def name_prefix(text: str) -> str:
     return normal_prefix(unquote(text).strip().removesuffix("*"))
+
+
+def read_prefix(text: str) -> str:
+    """One that is restricted, or a right to one."""
+    return folded(name_prefix(text))
 
 
 @click.command(epilog=PREFIXES)

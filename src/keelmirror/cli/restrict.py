@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from keelmirror.cli.listing import PREFIXES, name_prefix
+from keelmirror.cli.listing import PREFIXES, read_prefix
 from keelmirror.cli.options import dir_option, json_option, timeout_option
 from keelmirror.cli.report import finish, table
 from keelmirror.cli.token import admin_config
@@ -41,7 +41,7 @@ def restrict(
 
     A NAME is one of `keel token list`. `keel token issue --read` gives a new token the right.
     """
-    prefixes = sorted({*map(name_prefix, texts)})
+    prefixes = sorted({*map(read_prefix, texts)})
     if (allow or disallow or lift) and not prefixes:
         raise UsageError("name a prefix, such as npm/@acme/pay-")
     if (lift and (allow or disallow)) or {*allow} & {*disallow}:

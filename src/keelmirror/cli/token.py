@@ -10,7 +10,7 @@ from pathlib import Path
 
 import click
 
-from keelmirror.cli.listing import name_prefix
+from keelmirror.cli.listing import read_prefix
 from keelmirror.cli.options import FILE, Seconds, dir_option, json_option, timeout_option, was_given
 from keelmirror.cli.report import count, finish, note, say, table
 from keelmirror.cli.stop import confirm
@@ -95,7 +95,7 @@ def issue(
     granted: tuple[Scope, ...] = ("read", *sorted(set(scopes) - {"read"}))
     ends = math.ceil(time.time() + seconds) if seconds else 0
     starts = tuple(normal_prefix(it.strip().removesuffix("*")) for it in prefixes)
-    opened = tuple(sorted({*map(name_prefix, reads)}))
+    opened = tuple(sorted({*map(read_prefix, reads)}))
     grant = Grant(name, granted, starts or ("",), expires=ends, reads=opened)
     if admin := admin_config(folder):
         Tokens(admin, timeout).issue_token(grant, out)

@@ -25,13 +25,18 @@ def name_of(package: Named) -> str:
     return f"{package.ecosystem}/{package.project}"
 
 
+def folded(name: str) -> str:
+    """Or a prefix. Cargo takes - and _ for the same, although the catalog keeps them apart."""
+    return name.replace("_", "-") if name.startswith("cargo/") else name
+
+
 def holder_of(token_id: str, name: str) -> str:
     """How Restrictions names a token. A later one of the same name does not get its rights."""
     return FLEET if name == FLEET else token_id
 
 
 class ReadAccess(NamedTuple):
-    """What one token may read. Tokens with equal ones get equal answers."""
+    """What one token may read. Tokens with equal ones get equal answers. Prefixes are folded."""
 
     restricted: tuple[str, ...] = ()
     rights: tuple[str, ...] = ()
@@ -41,7 +46,7 @@ class ReadAccess(NamedTuple):
         return not (EVERY_PREFIX in self.rights or {*self.restricted} <= {*self.rights})
 
     def is_restricted(self, name: str) -> bool:
-        return name.startswith(self.restricted)
+        return folded(name).startswith(self.restricted)
 
     def may_read(self, name: str) -> bool:
         """`name` is `ecosystem/project`, in normal form. It takes a right that is at least as long
@@ -51,12 +56,14 @@ class ReadAccess(NamedTuple):
             return not self.is_limited
         if not self.is_restricted(name) or EVERY_PREFIX in self.rights:
             return True
+        name = folded(name)
         longest = max(len(it) for it in self.restricted if name.startswith(it))
         return any(len(it) >= longest and name.startswith(it) for it in self.rights)
 
     def closes(self, prefix: str) -> bool:
         """Whether it may read no name that starts so."""
-        return not (self.may_read(prefix) or any(it.startswith(prefix) for it in self.rights))
+        within = (it.startswith(folded(prefix)) for it in self.rights)
+        return not (self.may_read(prefix) or any(within))
 
 
 UNRESTRICTED = ReadAccess()

@@ -276,6 +276,6 @@ def _explained(holding: Holding, pin: Pin, refusal: Refusal) -> Refusal:
     name = pin.release.project if pin.release else "it"
     return refusal._replace(
         package=str(pin.release or refusal.package),
-        next_step=holding.way_out.replace("{name}", name) or refusal.next_step,
+        next_step=refusal.step_or(holding.way_out.replace("{name}", name)),
         position=-1,
     )

@@ -68,6 +68,6 @@ def told_stop(refusal: Refusal, holding: Holding) -> Message:
             "{name}", pin.release.project if pin and pin.release else "it"
         )
         refusal = refusal._replace(
-            reason=f"{refusal.reason}; it is in {holding.path}", next_step=way_out
+            reason=f"{refusal.reason}; it is in {holding.path}", next_step=refusal.step_or(way_out)
         )
     return {"code": int(refusal.cause), "lines": error_lines(Refused([refusal]))}

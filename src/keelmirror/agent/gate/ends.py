@@ -89,6 +89,7 @@ class EndJudge:
         for pin in (it for it in stopped if pins[it] in named or may_need_any):
             way_out = self._asker.advised(Holding(Path(), (pin,)), question).way_out
             step = (way_out or "use another version of {name}").replace("{name}", pins[pin].project)
+            step = stopped[pin].step_or(step)
             reason = f"{stopped[pin].reason}; it was taken out of keel's cache"
             lines = error_lines(Refused([stopped[pin]._replace(reason=reason, next_step=step)]))
             stops.append({"code": int(stopped[pin].cause) * (pins[pin] in named), "lines": lines})

@@ -489,7 +489,7 @@ def _needed(service: Service, mark: int, command: Command) -> list[Refusal]:
         if (lock := locked.get(refusal.package.split("?")[0])) and refusal.cause is Cause.REVOKED:
             step = lock.way_out.replace("{name}", parse_target(refusal.package).project)
             reason = f"{refusal.reason}; it is in {lock.path}"
-            refusal = refusal._replace(reason=reason, next_step=step or refusal.next_step)
+            refusal = refusal._replace(reason=reason, next_step=refusal.step_or(step))
         found += [] if refusal.cause is Cause.UNLISTED else [refusal]
     return found
 

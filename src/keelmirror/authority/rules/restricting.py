@@ -71,9 +71,12 @@ def complete(plan: Overlay, *, urgent: bool = False) -> None:
 def _remaining(view: View, outsider: ReadAccess, progress: _Progress) -> Iterator[bytes]:
     """For each project or digest, its key if it needs a placeholder. It advances `progress`."""
     while progress.prefixes:
-        for name in view.projects(progress.prefixes[0], progress.after):
+        start = progress.prefixes[0]
+        if start.startswith("cargo/"):  # from its first - on, a name may be spelled otherwise
+            start = start.partition("-")[0]
+        for name in view.projects(start, progress.after):
             progress.after = name
-            yield project_prefix(*name.split("/", 1))
+            yield project_prefix(*name.split("/", 1)) if outsider.is_restricted(name) else b""
         progress.prefixes, progress.after = progress.prefixes[1:], ""
     for key, leaf in view.held(progress.held):
         progress.held = key + b"\0"

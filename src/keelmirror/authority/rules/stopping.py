@@ -32,6 +32,8 @@ from keelmirror.ecosystems.linked import (
     variants_below,
 )
 from keelmirror.ecosystems.targets import Target, parse_target
+from keelmirror.node.restrictions import access_of
+from keelmirror.trust.restrictions import name_of
 from keelmirror.trust.tokens import Grant
 from keelmirror.verify.leaves import (
     EVERYTHING,
@@ -216,7 +218,9 @@ def count_images(
     for key, leaf in amended:
         if type(leaf) is Entry and is_linked(leaf) and not images.is_part(leaf):
             if limited:
-                require_name(limited, leaf, f", whose image {leaf.version} this would reach")
+                _require_reach(
+                    plan, limited, leaf, f", whose image {leaf.version} this would reach"
+                )
             if op.action != "release" and is_stopped(leaf):
                 plan.tally.hit([(key, leaf)])
 
@@ -260,6 +264,14 @@ def _stop(plan: Overlay, step: StopStep, within: Files, *, has_room: bool = True
         sweep(plan, target.whole, builds)
 
 
+def _require_reach(plan: Overlay, grant: Grant, other: Entry, why: str) -> None:
+    """Of a file that the stop did not name, so the token may not be meant to know its name."""
+    name = name_of(other)
+    if not (grant.may_stop(name) or access_of(plan.view, grant).may_read(name)):
+        raise out_of_reach(grant, f"a restricted package{why}")
+    require_name(grant, other, why)
+
+
 def _check_reach(plan: Overlay, step: StopStep, grant: Grant, within: Files) -> None:
     """A token that may stop only some names stops no bytes that another name has."""
     op, target, *_ = step
@@ -268,7 +280,7 @@ def _check_reach(plan: Overlay, step: StopStep, grant: Grant, within: Files) -> 
     checked = set[bytes]()
     for key, entry in within:
         if target.digest:
-            require_name(grant, entry, f", which has {target}")
+            _require_reach(plan, grant, entry, f", which has {target}")
         elif (op.action == "revoke" or op.proposer) and entry.digest:
             is_code = entry.role is FileRole.CODE or sparing.is_reached(plan, op, entry)
             if not is_code or entry.digest in checked:
@@ -276,7 +288,9 @@ def _check_reach(plan: Overlay, step: StopStep, grant: Grant, within: Files) -> 
             checked.add(entry.digest)
             for _, other in plan.others_naming(key, entry):
                 if other.state is not State.REVOKED:
-                    require_name(grant, other, f", which has the same bytes as {entry.filename}")
+                    _require_reach(
+                        plan, grant, other, f", which has the same bytes as {entry.filename}"
+                    )
 
 
 def _count_held_copies(plan: Overlay, files: Files) -> None:

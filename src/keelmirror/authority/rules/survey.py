@@ -20,7 +20,7 @@ from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, UsageError
 from keelmirror.node.process import run_in_background
-from keelmirror.trust.restrictions import name_of
+from keelmirror.trust.restrictions import ReadAccess, name_of
 from keelmirror.verify.leaves import (
     Entry,
     FileRole,
@@ -64,7 +64,9 @@ def plain_targets(view: View, first: int, texts: Sequence[str]) -> Iterator[Plai
             continue
         if is_linked(target) or target.digest in UBIQUITOUS:
             continue
-        if name_of(target).startswith(tuple(view.restrictions)):
+        if view.restrictions and ReadAccess(tuple(view.restrictions)).is_restricted(
+            name_of(target)
+        ):
             continue  # the trie of pending revocations has no placeholders, and would show its name
         if target.digest:
             found = _digest(view, position, target.digest)

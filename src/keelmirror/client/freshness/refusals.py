@@ -52,7 +52,7 @@ def way_out(refusal: Refusal, repair: str) -> str:
     """The next step, if a command is known that takes the package out of a lockfile."""
     if repair and is_policys(refusal):
         return f"{repair}; or {_WAIVE}"
-    return repair or refusal.next_step
+    return refusal.step_or(repair)
 
 
 def warning_lines(files: Iterable[Entry]) -> list[str]:
