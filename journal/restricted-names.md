@@ -57,12 +57,14 @@ The differences are all within the spread, which could hide a cost of a tenth.
 
 ## What an independent tester found
 
+- A leader of 0.5.0 saved the setting and enforced nothing. Once upgraded, its beats had `access`, which shut out every machine of 0.5.0. I had checked the format only in the new leader. Such settings now travel as an op that the old one does not know.
 - `cargo/acme-pay-` left `acme_pay_x` open. I had taken the normal form for the registry's own idea of a name, which for crates it is not.
 - A revocation by a token with a prefix was refused with the name of a restricted image that shared a layer.
 - `keel install`, `keel check` and `keel run` advised another version, as for any hold.
 
 ## Left open
 
+- Go asks for every shorter path of a module. If those are closed, `keel run` names that refusal although the command succeeds.
 - `keel import` of a folder, by a token that may not read its names, counts files that were there already as imported.
 - A publisher's `keel hold` says that bundled copies could not be looked for, since that takes the scope `revoke` or `audit`.
 - A publisher who knows the SHA-256 of restricted bytes could publish them under an open name without having them, since the leader asks for no upload of what it has. No command does that.

@@ -9,13 +9,15 @@ def test_they_wait_for_the_new_format(tmp_path_factory, previous, tmp_path):
     with old_cluster(tmp_path_factory, previous, mirrors=1) as site:
         new, where = site.new, ("--dir", site.new.folder)
         site.old.publish(wheel(tmp_path, "pay"))
-        new.restart(*new.names())
         new.keel("token", "issue", "ci", "--scope", "publish", "--out", config, *where)
-        for words in (
+        commands = (
             ["restrict", "pypi/pay", *where],
             ["token", "issue", "team", "--read", "pypi/pay", "--out", tmp_path / "team", *where],
-            ["hold", target, "--reason", "broken"],
-        ):
+        )
+        for words in commands:  # under a leader of the previous release
+            assert "keel admin finish-upgrade" in new.keel(*words, code=1).stderr
+        new.restart(*new.names())
+        for words in (*commands, ["hold", target, "--reason", "broken"]):
             assert "keel admin finish-upgrade" in new.keel(*words, config=config, code=1).stderr
         assert answer(site.old, target).state == "allowed"
 

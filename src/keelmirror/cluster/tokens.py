@@ -13,10 +13,10 @@ from keelmirror.cluster.deployment import write_config
 from keelmirror.cluster.resending import dated
 from keelmirror.config import CLUSTER_SETTINGS, ClientConfig
 from keelmirror.errors import KeelError, Rejected
-from keelmirror.trust.policy import LOGIN_KINDS
+from keelmirror.trust.policy import LOGIN_KINDS, is_about_reading
 from keelmirror.trust.restrictions import RESTRICTED_SETTING, Restrictions, read_restrictions
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
-from keelmirror.wire.writes import ALL_TOKENS, SETTINGS, Outcome, Set, SignOut
+from keelmirror.wire.writes import ALL_TOKENS, SETTINGS, Outcome, Set, SetRights, SignOut
 
 _IN_FOLDER = "client", "admin"  # as are the nodes' tokens
 
@@ -33,12 +33,18 @@ def name_unknown(name: str) -> KeelError:
     return KeelError(f"no token is named {name!r}: see `keel token list`")
 
 
+def _as_sent(op: Set | SignOut) -> Set | SignOut:
+    if type(op) is Set and is_about_reading(op.group, op.name, op.value):
+        return SetRights(op.group, op.name, op.value)
+    return op
+
+
 def send(config: ClientConfig, ops: Sequence[Set | SignOut], timeout: float) -> Outcome:
     """It returns once the mirrors have it too."""
 
     async def write() -> Outcome:
         async with Writer(config, timeout=timeout) as writer:
-            await writer.spread(outcome := await writer.write(ops))
+            await writer.spread(outcome := await writer.write([*map(_as_sent, ops)]))
             return outcome
 
     return asyncio.run(write())

@@ -8,9 +8,10 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from keelmirror.config import Section
+from keelmirror.config import CLUSTER_SETTINGS, Section
 from keelmirror.errors import Forbidden, inert
-from keelmirror.trust.tokens import Grant, Scope
+from keelmirror.trust.restrictions import RESTRICTED_SETTING
+from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, Scope
 
 SIGN_IN_SETTING = "sign-in"
 KEYS_SETTING = "provider-keys"  # ProviderKeys, as JSON. The leader writes it
@@ -267,6 +268,15 @@ def _is_name(text: str) -> bool:
 
 def read_policy(setting: bytes | None) -> SignInPolicy:
     return msgspec.json.decode(setting or b"{}", type=SignInPolicy)
+
+
+def is_about_reading(group: str, name: str, value: bytes) -> bool:
+    """Whether a setting restricts names or gives a right to some, which takes format 6."""
+    if group == TOKEN_SETTINGS:
+        return bool(msgspec.json.decode(value, type=Grant).reads)
+    if (group, name) == (CLUSTER_SETTINGS, SIGN_IN_SETTING):
+        return bool(read_policy(value).reads)
+    return (group, name) == (CLUSTER_SETTINGS, RESTRICTED_SETTING)
 
 
 def read_provider_keys(setting: bytes | None) -> ProviderKeys:

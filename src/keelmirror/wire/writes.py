@@ -159,6 +159,12 @@ class Set(Op, frozen=True):
     value: bytes
 
 
+class SetRights(Set, frozen=True):
+    """One about who may read. A leader of 0.5.0 would save it as a Set, and enforce nothing."""
+
+    new_feature = "restricting who may read"
+
+
 class FinishUpgrade(Op, frozen=True):
     """Take the catalog to a format, after which no earlier release can read it."""
 
@@ -366,6 +372,7 @@ AnyOp = (
     | Tag
     | Notice
     | Set
+    | SetRights
     | FinishUpgrade
     | ApplyPolicy
     | Waive

@@ -40,23 +40,22 @@ from keelmirror.authority.rules.steps import (
 from keelmirror.catalog.view import FORMAT_SETTING, View
 from keelmirror.config import CLUSTER_SETTINGS, INTAKES_SETTING, MIRRORS_SETTING, Peer
 from keelmirror.ecosystems.targets import Target
-from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
-from keelmirror.trust.restrictions import RESTRICTED_SETTING
+from keelmirror.trust.policy import SIGN_IN_SETTING, is_about_reading
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant
 from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT, Setting, setting_key
 from keelmirror.verify.roots import TUF_SETTINGS, Root
 from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
 from keelmirror.wire.joining import JOINED_SETTING, read_joined, relisted
 from keelmirror.wire.messages import encode
-from keelmirror.wire.writes import MAX_LEAF_BYTES, Delete, Set, SignIn, SignOut, too_early
-
-
-def _is_about_reading(group: str, name: str, value: bytes) -> bool:
-    if group == TOKEN_SETTINGS:
-        return bool(msgspec.json.decode(value, type=Grant).reads)
-    if (group, name) == (CLUSTER_SETTINGS, SIGN_IN_SETTING):
-        return bool(read_policy(value).reads)
-    return (group, name) == (CLUSTER_SETTINGS, RESTRICTED_SETTING)
+from keelmirror.wire.writes import (
+    MAX_LEAF_BYTES,
+    Delete,
+    Set,
+    SetRights,
+    SignIn,
+    SignOut,
+    too_early,
+)
 
 
 class DeltaPlan(Overlay):
@@ -159,8 +158,8 @@ class DeltaPlan(Overlay):
         is_early = group == TOKEN_SETTINGS and self.format < FORMAT
         if is_early and "delete" in msgspec.json.decode(value, type=Grant).scopes:
             raise Objection("rejected", Delete.too_early())  # 0.5.0 could not read the token
-        if _is_about_reading(group, name, value):
-            self._require_format("restricting who may read")
+        if is_about_reading(group, name, value):
+            self._require_format(SetRights.new_feature)
         if (group, name) == (CLUSTER_SETTINGS, MIRRORS_SETTING):
             value = relisted(value, read_joined(self.setting(CLUSTER_SETTINGS, JOINED_SETTING)))
         if (group, name) == (CLUSTER_SETTINGS, INTAKES_SETTING):
