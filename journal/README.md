@@ -162,6 +162,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [tracing-the-slowest-installs](tracing-the-slowest-installs.md): What held up the slowest installs.
 - [one-policy-for-choosing](one-policy-for-choosing.md): One policy without I/O chooses mirrors.
 - [one-dial-for-an-install](one-dial-for-an-install.md): Removing needless dials and CPU from an install.
+- [round-trips-to-another-region](round-trips-to-another-region.md): Fewer round trips when an install has to use another region.
 - [company-networks](company-networks.md): Proxies and failing name servers.
 - [a-cache-for-the-host](a-cache-for-the-host.md): A shared folder supplies bytes, and never a verdict.
 - [a-swarm-for-each-site](a-swarm-for-each-site.md): A site's machines take large files from each other.
@@ -282,6 +283,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [laying-before-the-installer](laying-before-the-installer.md): Making the tree before its installer runs.
 - [what-a-request-costs](what-a-request-costs.md): What one request under `keel run` costs.
 - [what-an-installer-waits-for](what-an-installer-waits-for.md): What an installer still waits for.
+- [each-installer-beside-its-floor](each-installer-beside-its-floor.md): Each installer's time under `keel run`, beside its floor.
 
 ## Maven, Cargo, Go, images and plain files
 
@@ -289,6 +291,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [unused-stops-in-maven](unused-stops-in-maven.md): A stopped version that a build does not use fails nothing.
 - [cleaning-maven-repositories](cleaning-maven-repositories.md): Noticing that a job has cleaned its Maven repository. **Replaced** by [builds-below-the-gate](builds-below-the-gate.md).
 - [cargo](cargo.md): Cargo's home of links, and its cold build. **Partly replaced** by [builds-below-the-gate](builds-below-the-gate.md).
+- [cold-builds-of-cargo-and-gradle](cold-builds-of-cargo-and-gradle.md): What cold builds of Cargo and Gradle cost.
 - [go-modules](go-modules.md): A stopped Go module's `go.mod` stays in use.
 - [plain-files](plain-files.md): Plain files, and formats without installers.
 - [images-in-the-catalog](images-in-the-catalog.md): An image as a graph of entries. **Partly replaced** by [stops-of-images](stops-of-images.md).
