@@ -92,6 +92,7 @@ def test_each_open_has_the_outcome_that_its_real_path_and_its_bytes_call_for(gat
         ("good/package.json", ["good/package.json"]),
         ("crate/Cargo.toml", ["crate/Cargo.toml", "crate/lib/code"]),
         ("plain/STOPPED", ["plain/lib/code", "plain/STOPPED"]),
+        ("hashes/STOPPED", ["hashes/lib/code", "hashes/STOPPED"]),  # not all are, so it is no store
     ],
 )
 def test_what_is_written_over_a_folder_in_use_counts_at_once(gated, mark, writes):
@@ -99,6 +100,8 @@ def test_what_is_written_over_a_folder_in_use_counts_at_once(gated, mark, writes
     code = f"""if True:
         mark, libc = {mark!r}, __import__("ctypes").CDLL(None)
         os.makedirs(folder := os.path.dirname(mark) + "/lib")
+        for at in range(20 * mark.startswith("hashes")):
+            open(f"hashes/{{at:0126}}", "w").close()
         for _ in range(10):
             open(mark, "w").close(), open(code := folder + "/code", "w").close()
             if mark.endswith("STOPPED"):

@@ -496,6 +496,7 @@ class GateJudge:
         self._forget()  # that it needed no word of the packages in its own trees
         self._tell_of_own_copies(command)
         laid, met, began = _laid_by(command), self._met_by(command), time.time_ns()
+        met -= self._clear_cached(command, met - laid)
         clear = self._clear_trees(command, laid, met)
         stops = [*self._left_by(command, others := laid - clear, met - clear), *command.downloaded]
         for build in command.own_builds | command.stopped_builds:
@@ -529,6 +530,17 @@ class GateJudge:
         calls = self._agent.ask({"installing": calls})["installing"] if calls else []
         met = {it for call in calls for it in [*command.consulted[call]]}
         return {it for it in met if not marks.is_in_store(it)}
+
+    def _clear_cached(self, command: Command, met: set[str]) -> set[str]:
+        """Yarn 1 reads the manifest of each package in its cache, so they are judged in a batch."""
+        by_cache, clear = dict[str, list[str]](), set[str]()
+        for package in met:
+            by_cache.setdefault(marks.cache_of(package), []).append(package)
+        for cache, own in (it for it in by_cache.items() if it[0]):
+            question = {"cache": cache, "own": own, "package": own[0], "has ended": True}
+            cleared = self._ask(question | {"locked": False, "may read": False}, command)["cleared"]
+            clear.update(cleared["stamps"] if cleared else ())
+        return clear
 
     def _clear_trees(self, command: Command, laid: set[str], met: set[str]) -> set[str]:
         """The npm packages, and the folders of them, in which neither judge could find a stop."""

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import time
 from collections.abc import Collection
 from contextlib import suppress
 from itertools import islice
@@ -30,7 +31,8 @@ class CacheJudge:
 
     async def judge(self, question: Message) -> Message:
         """`own` has the copies that the installer has itself just put there. With `locked` all
-        that its lockfile names are judged too, and without one all if it `may read`.
+        that its lockfile names are judged too, and without one all if it `may read`. Once
+        the command `has ended`, no earlier verdict will do.
         """
         service, cache, own = self._verdicts.service, question["cache"], {*question["own"]}
         if not (service.caches and service.restores):
@@ -52,7 +54,8 @@ class CacheJudge:
             if cache.startswith(f"{top}/"):
                 await asyncio.to_thread(read)
                 every = [pin for it in pins.values() for pin in it]
-                stopped = await self._verdicts.on(every, None, question["since"])
+                since = time.time_ns() if question.get("has ended") else question["since"]
+                stopped = await self._verdicts.on(every, None, since)
                 clear = {at: it for at, it in stamps.items() if stopped.keys().isdisjoint(pins[at])}
                 if await service.restores.are_sound(clear):
                     record = self._verdicts.record if every else None
