@@ -60,6 +60,7 @@ The differences are all within the spread, which could hide a cost of a tenth.
 - A leader of 0.5.0 saved the setting and enforced nothing. Once upgraded, its beats had `access`, which shut out every machine of 0.5.0. I had checked the format only in the new leader. Such settings now travel as an op that the old one does not know.
 - `cargo/acme-pay-` left `acme_pay_x` open. I had taken the normal form for the registry's own idea of a name, which for crates it is not.
 - A revocation by a token with a prefix was refused with the name of a restricted image that shared a layer.
+- One restricted row of a vendor's list left `keel who` with no answer, and `keel revoke` with no search for bundled copies, for all the others.
 - `keel install`, `keel check` and `keel run` advised another version, as for any hold.
 
 ## Left open

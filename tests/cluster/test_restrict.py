@@ -200,6 +200,10 @@ def test_commands_and_the_incident_page_leave_it_out(acme, tmp_path):
         assert "pay-secret" in acme.keel("team", *words).output
         assert "pay-secret" not in acme.keel("guest", *words, code=None).output
     assert "open@1.0.0" in acme.keel("guest", "log").output
+    acme.fetch("team", OPEN, env={"KEEL_MACHINE": "laptop-7"}, home="laptop")
+    mixed = acme.keel("guest", "who", "--json", OPEN, LEDGER, code=3).json
+    assert mixed["restricted"] == [LEDGER] and not mixed["complete"]
+    assert "laptop-7" in {it["machine"] for it in mixed["fetches"]}
     assert "pay-" not in acme.keel("guest", "prune", "npm", "--keep", 1, "--dry-run").output
     for words in (
         ["who", LEDGER],
@@ -238,7 +242,8 @@ def test_a_token_may_publish_and_stop_what_it_may_not_read(acme, tmp_path):
     target = "pkg:pypi/pay-tool@1.0"
     acme.keel("security", "publish", wheel(tmp_path, "pay-tool"))
     assert acme.refused("security", target)
-    acme.keel("security", "hold", target, "--reason", "a doubt")
+    said = acme.keel("security", "hold", target, "--reason", "a doubt").output
+    assert "Bundled copies may be missing" in said and "HTTP 403" not in said
     acme.keel("security", "release", target)
     (listed := tmp_path / "list.txt").write_text("pay-tool<2\n")
     revoke = "revoke", "--from", listed, "--ecosystem", "pypi", "--reason", "a flaw", "--yes"

@@ -11,7 +11,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.node.audit_log import changed_by
 from keelmirror.node.bundled import inside
 from keelmirror.node.guarded_blobs import GuardedBlobStore
-from keelmirror.node.restrictions import view_for
+from keelmirror.node.restrictions import access_of, limited, may_ask
 from keelmirror.node.server import GRANT, read_message, read_targets, reply
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.leaves import Entry, OpenAuditEvent, State
@@ -22,10 +22,13 @@ async def serve_bundlers(guarded: GuardedBlobStore, request: web.Request) -> web
     if not (request[GRANT].may_review or "audit" in request[GRANT].scopes):
         raise web.HTTPForbidden(text="this token lacks both the scopes revoke and audit")
     targets = read_targets((await read_message(request, Who)).targets)
-    view = view_for(whole := guarded.signed_catalog.view(), request[GRANT], targets)
+    access = access_of(whole := guarded.signed_catalog.view(), request[GRANT])
+    view, targets = limited(whole, access), [it for it in targets if may_ask(whole, access, it)]
     answer = await find_bundlers(view, guarded.store, targets)
     if view is not whole:
-        answer.gaps.append("restricted packages, which this token may not read, may bundle it")
+        answer.gaps.append(
+            "of restricted packages, or in them, since this token may not read those"
+        )
     return reply(answer)
 
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 import uvloop
@@ -21,10 +22,15 @@ from keelmirror.cli.targets import (
     with_builds,
 )
 from keelmirror.config import load_client_config
-from keelmirror.errors import Cause, inert
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import RESTRICTED, Cause, Forbidden, inert
 from keelmirror.incident.installed import InstallAnswer, find_installs
 from keelmirror.incident.who import FetchReport, Row, find_fetchers
+from keelmirror.trust.restrictions import name_of
 from keelmirror.wire.incidents import Bundlers
+
+if TYPE_CHECKING:
+    from keelmirror.client.client import Client
 
 
 @click.command()
@@ -56,14 +62,22 @@ def who(
     it count too. The answer ends with what it could not see.
     """
     given = with_builds(gather(texts, lists, ecosystem, skips_others=skips_others), timeout)
-    question = load_client_config(to="inspect"), given, int(since or 0), timeout
+    ago, closed = since.seconds if isinstance(since, Ago) else 0, list[Target]()
+
+    def ask(targets: list[Target]) -> FetchReport | InstallAnswer:
+        question = load_client_config(to="inspect"), targets, int(since or 0), timeout
+        if installed or after_stop:
+            return uvloop.run(find_installs(*question, ago=ago, after_stop=after_stop))
+        return uvloop.run(find_fetchers(*question, ago=ago))
+
     with progress("Asking the mirrors"):
-        ago = since.seconds if isinstance(since, Ago) else 0
-        report = (
-            uvloop.run(find_installs(*question, ago=ago, after_stop=after_stop))
-            if installed or after_stop
-            else uvloop.run(find_fetchers(*question, ago=ago))
-        )
+        try:
+            report = ask(given)
+        except Forbidden as error:  # the rest of a list is still answered
+            closed = _restricted(given, timeout) if RESTRICTED in str(error) else []
+            if not (closed and (given := [it for it in given if it not in closed])):
+                raise
+            report = ask(given)
     mirrors, unlisted = report.mirrors, report.unlisted
     if not any(each["since"] for each in mirrors):
         lines = ["no mirror answered", *map(inert, _gap_lines(mirrors)[:10])]
@@ -79,7 +93,14 @@ def who(
         lines += (f"  LACKING: {gap}" for gap in report.other_gaps())
         if lists and not texts and len(unlisted) < len(given):
             unlisted = []  # a vendor's list is mostly of what the catalog has never had
+    if closed:
+        fields |= {"complete": False, "restricted": [*map(str, closed)]}
     lines += ["This answer is incomplete."] * (not fields["complete"])
+    if closed:
+        if not as_json:
+            say(*lines, *(f"  RESTRICTED {it}" for it in closed))
+        message = f"no answer for {count(len(closed), 'target')}, {RESTRICTED}"
+        raise Failure(message, Cause.REVOKED.value, error="held", package=str(closed[0]), **fields)
     if unlisted:
         if not as_json:
             rest = [f"  UNLISTED {count(len(unlisted), 'target')}: --json lists them"]
@@ -90,6 +111,18 @@ def who(
             message, Cause.UNLISTED.value, error="unlisted", package=unlisted[0], **fields
         )
     finish(as_json, fields, *lines)
+
+
+def _restricted(targets: list[Target], timeout: float) -> list[Target]:
+    from keelmirror.cli.connecting import run_with_client  # slow to import
+
+    async def look(client: "Client", _: Path) -> list[Target]:
+        await client.locate()
+        await client.refresh(current=True)
+        access = await client.link.rights.access([*map(name_of, targets)])
+        return [it for it in targets if access and not access.may_read(name_of(it))]
+
+    return run_with_client(look, timeout, releases=False)
 
 
 def bundler_lines(bundlers: Bundlers) -> list[str]:
