@@ -78,10 +78,12 @@ def _install(options: Options) -> int:
     began, env, held = time.monotonic(), dict(os.environ), list["TreeLocks"]()
     leaves_agent = not options.get("no_agent")
     env |= held_by_ancestors(env)
-    reports = []
+    likely, reports = _likely_to_run_in(options, env), []
     options = options | {"takes_leftovers": True, "runs_commands": True, "runs_builds": True}
     try:
-        if leaves_agent and _goes_to_installer(options, env):
+        if likely:
+            _Gated(options, env).expect(os.getcwd(), [f"{os.getcwd()}/{likely}"])
+        elif leaves_agent and _goes_to_installer(options, env):
             leave_agent()  # which that needs, and which starts meanwhile
         while True:
             options = options | {"began": time.time_ns()}
@@ -115,8 +117,7 @@ def _likely_to_run_in(options: Options, env: dict[str, str]) -> str:
     It is of the commonest cases alone.
     """
     is_usual = options.get("folder", ".") == "." and "UV_PROJECT_ENVIRONMENT" not in env
-    unusual = "requirements", "only", "ignore_scripts", "has_ended"
-    if not is_usual or any(map(options.get, unusual)):
+    if not is_usual or any(map(options.get, ("requirements", "only", "ignore_scripts"))):
         return ""
 
     def text(name: str) -> bytes:
@@ -278,9 +279,7 @@ def _in_agent(
     agent = launcher.Line()
     if options.get("no_agent") or not agent.connect(env, _SILENCE_SECONDS):
         return None
-    agent.tell(request)
-    gated.guess()
-    answer = agent.hear()
+    answer = agent.say(request)
     while "progress" in answer:
         if show and answer["progress"]:
             show(*answer["progress"])
@@ -308,13 +307,6 @@ class _Gated:
     def __init__(self, options: Options, env: dict[str, str]) -> None:
         self._options, self._env = options, env
         self._builds: Builds | None = None
-
-    def guess(self) -> None:
-        """Before there is a plan."""
-        if self._options.get("runs_commands") and (
-            tree := _likely_to_run_in(self._options, self._env)
-        ):
-            self.expect(os.getcwd(), [f"{os.getcwd()}/{tree}"])
 
     def expect(self, folder: str, roots: list[str]) -> None:
         self.close()  # of an earlier attempt
@@ -354,7 +346,6 @@ def _here(
 ) -> Report:
     import gc
 
-    gated.guess()
     gc.disable()  # an install makes little garbage, and many objects to search for it
     from keelmirror.install.planning_ahead import PlanningAhead
 
