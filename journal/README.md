@@ -210,6 +210,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [scripts-without-a-second-install](scripts-without-a-second-install.md): keel runs npm's and pnpm's install scripts itself.
 - [building-beside-the-download](building-beside-the-download.md): keel builds Python packages during the download.
 - [round-trips-of-a-build](round-trips-of-a-build.md): Fewer round trips in builds and scripts.
+- [around-the-scripts](around-the-scripts.md): Less waiting before and after install scripts, and each target of an install.
 - [what-may-stay-in-a-tree](what-may-stay-in-a-tree.md): What may stay in a tree, and what keel may delete.
 - [sequences-of-installs](sequences-of-installs.md): Installs that overlap, or follow a kill.
 - [what-installers-keep](what-installers-keep.md): What installers keep, and what they would build.

@@ -60,3 +60,18 @@ On a busy machine it was 1.06 (1.01-1.19). A report costs the same whatever the 
 
 The run was cut off before a package that every machine has was timed. With all 12 mirrors on four cores of a busy machine the rare package took 9.7 s, and for the list 8 mirrors missed
 the default timeout of 30 s. That answer said that it was incomplete.
+
+## The wait, again
+
+The 9% and 14% did not hold. Those figures came from three runs of eight installs on two commits. Here one commit ran with reports and twice without, in random order within each round.
+These are medians in milliseconds, with quartiles, for the same 500 packages on a machine with a load of about 30.
+
+| Warm | Rounds | With reports | Without | Without, again |
+|---|---|---|---|---|
+| No agent | 50 | 427 (380-478) | 433 (394-470) | 420 (382-461) |
+| With an agent | 45 | 117.7 (110-126) | 117.8 (109-126) | 117.5 (108-124) |
+
+With an agent the cost is under 0.3%. Without one it is below the noise, which is 3%. In traces, making the list takes 1 to 3 ms for 600 to 1,400 packages, and an agent makes it after its answer.
+
+Traces did show a cost at a round trip of 30 ms. A command without an agent waited 9 to 32 ms for a confirmation that could not come in time, and then kept the report anyway. It no longer waits for a mirror that is 20 ms or more away, if
+its connection is open. The request still leaves before the command ends, so a runner that vanishes is on record. A long install's report is now sent twice to such a mirror, as a short one's always was.
