@@ -58,6 +58,7 @@ The differences are all within the spread, which could hide a cost of a tenth.
 ## What an independent tester found
 
 - A leader of 0.5.0 saved the setting and enforced nothing. Once upgraded, its beats had `access`, which shut out every machine of 0.5.0. I had checked the format only in the new leader. Such settings now travel as an op that the old one does not know.
+- A name that was closed between its proof and its verdict made the client loop for ever. The old proof was in doubt, and nobody asked for a new one.
 - `cargo/acme-pay-` left `acme_pay_x` open. I had taken the normal form for the registry's own idea of a name, which for crates it is not.
 - A revocation by a token with a prefix was refused with the name of a restricted image that shared a layer.
 - One restricted row of a vendor's list left `keel who` with no answer, and `keel revoke` with no search for bundled copies, for all the others.

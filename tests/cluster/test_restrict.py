@@ -1,5 +1,6 @@
 """Restricted names are read only by the tokens that are given them, by any route."""
 
+import asyncio
 import json
 import random
 import urllib.error
@@ -13,6 +14,9 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
+from keelmirror.client.client import Client
+from keelmirror.ecosystems.targets import parse_target
+from keelmirror.errors import RESTRICTED
 from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.verify.leaves import project_prefix
 from keelmirror.wire import frames
@@ -288,6 +292,27 @@ def test_a_contractor_reads_one_part_and_warm_caches_follow_each_change(acme, tm
     assert acme.refused("contractor", core)
     acme.restrict("pypi/co-", "pypi/co-c", "--lift")
     acme.fetch("contractor", core, key)
+
+
+def test_a_name_that_is_closed_after_its_proof_is_refused(acme, tmp_path):
+    acme.cluster.publish(wheel(tmp_path, "midway"))
+    targets = [*map(parse_target, ("pkg:pypi/midway@1.0", "pkg:pypi/midway@2.0", OPEN))]
+
+    async def check():
+        async with Client(acme.cluster.client_config, tmp_path / "home") as client:
+            await client.refresh(current=True)
+            await (lookup := client._lookup(targets)).prove()
+            await asyncio.to_thread(acme.restrict, "pypi/midway")
+            await client.refresh(current=True)
+            lookup.evidence.require_head()
+            await lookup.prove()
+            assert lookup.evidence.stands()  # or `decide` would never return
+            return (await lookup.decide()).refusals
+
+    assert [(it.position, it.reason) for it in asyncio.run(check())] == [
+        (0, RESTRICTED),
+        (1, RESTRICTED),
+    ]
 
 
 def test_a_download_is_cut_when_its_right_is_taken_back(acme, tmp_path):

@@ -113,6 +113,9 @@ class Lookup:
             self.patience.give_up(rights.trouble)
             return False
         self._closed = {at for at, name in enumerate(names) if not access.may_read(name)}
+        for at in self._closed:  # what was proved while it was open could never be proved again
+            for key in (self.prefixes[at], *self._wider.get(at, ())):
+                self.evidence.findings.pop(key, None)
         return True
 
     async def _prove_open(self) -> None:
