@@ -130,6 +130,24 @@ def test_one_mirrors_false_word_refuses_no_reader(acme, liar, closed):
     assert liar.lies
 
 
+def test_a_name_that_is_closed_after_its_proof_came_is_refused(acme, liar, tmp_path):
+    acme.cluster.publish(wheel(tmp_path, "closing"))
+
+    async def close_after_answering(liar, request, body):
+        if request.path != FETCH or len(liar.asks) > 1:
+            return None
+        answer = await liar.honest(request, body)
+        await asyncio.to_thread(acme.restrict, "pypi/closing")
+        eventually(lambda: b"pypi/closing" in acme.cluster.get("mirror-0", ACCESS, liar.token)[1])
+        return answer
+
+    liar.lie = close_after_answering
+    targets = "pkg:pypi/closing@1.0", "pkg:pypi/absent@1.0"  # which takes a second request
+    env = {"KEEL_MIRRORS": liar.url}
+    said = acme.fetch("client", *targets, home="closing", env=env, code=3).stderr
+    assert "closing@1.0: held (restricted" in said
+
+
 def test_a_gateway_goes_by_each_callers_token(acme, tmp_path):
     image = images.image(layer := images.layer())
     acme.cluster.publish(wheel(tmp_path, "pay-lib"))
