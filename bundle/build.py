@@ -25,7 +25,7 @@ OLDEST_GLIBC = (2, 35)  # from which users, host names and C.UTF-8 need no furth
 SERVERS = (
     "authority catalog cluster consensus dashboard gateway intake mirror signer signin webhooks"
 )
-SERVER_COMMANDS = "admin deploy gateway importing local node recover token webhook"
+SERVER_COMMANDS = "admin deploy gateway importing local node recover restrict token webhook"
 ONLY_AS_IMPORTED = ("cli", "node")  # which also have the servers' commands and code
 UNUSED = """
     _pytest IPython azure boto3 botocore curses doctest google gunicorn hvac lib2to3
