@@ -64,6 +64,11 @@ The differences are all within the spread, which could hide a cost of a tenth.
 - One restricted row of a vendor's list left `keel who` with no answer, and `keel revoke` with no search for bundled copies, for all the others.
 - `keel install`, `keel check` and `keel run` advised another version, as for any hold.
 
+## Two operators at once
+
+The first version read the list, changed it and saved it whole. So of two commands at the same moment, both succeeded and one restriction was gone. The write now carries the list that it has read, and the leader refuses it
+if that has changed. The command then says to run it again. It does not retry by itself, since the other change may be about the same prefix.
+
 ## Left open
 
 - Go asks for every shorter path of a module. If those are closed, `keel run` names that refusal although the command succeeds.
@@ -71,4 +76,3 @@ The differences are all within the spread, which could hide a cost of a tenth.
 - A publisher's `keel hold` says that bundled copies could not be looked for, since that takes the scope `revoke` or `audit`.
 - A publisher who knows the SHA-256 of restricted bytes could publish them under an open name without having them, since the leader asks for no upload of what it has. No command does that.
 - A merge of two histories goes by the later decision. So a publisher's release in one can end an earlier hold of that version in the other.
-- Two operators who run `keel restrict` at the same moment, without the same folder, can undo each other's change. Each is shown the list that it saved.

@@ -6,6 +6,7 @@ import random
 import urllib.error
 import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from hashlib import sha256
 from http.client import HTTPConnection
@@ -361,6 +362,20 @@ def test_a_download_is_cut_when_its_right_is_taken_back(acme, tmp_path):
         assert all(it.length for it in answers)
 
 
+def test_restrictions_at_the_same_moment_are_each_saved_or_refused(acme, tmp_path):
+    def restrict(prefix):
+        return acme.cluster.keel("restrict", prefix, cwd=tmp_path, code=None)
+
+    with ThreadPoolExecutor(8) as pool:
+        prefixes = [f"npm/@race{number}/" for number in range(8)]
+        results = dict(zip(prefixes, pool.map(restrict, prefixes), strict=True))
+    saved = {it for it, result in results.items() if result.returncode == 0}
+    listed = {it["prefix"] for it in acme.restrict("--json").json["restricted"]}
+    assert saved and listed & {*prefixes} == saved
+    assert all("came first" in results[it].stderr for it in {*prefixes} - saved)
+    acme.restrict(*saved, "--lift")
+
+
 def test_a_publisher_holds_its_own_release_and_ends_only_its_own_hold(acme, tmp_path):
     issue_token(acme.cluster, "ci", "--scope", "publish", "--prefix", "pypi/own-")
     acme.keel("ci", "publish", wheel(tmp_path, "own-tool"))
@@ -393,6 +408,8 @@ def test_a_restriction_survives_a_restore(make_cluster, tmp_path, known_to):
     on_replica("restore", backup, *(f"--without={name}" for name in lost))
     cluster.up()
     if known_to == "the folder":
+        listed = it.restrict()
+        assert PAY not in listed.stdout and "keel admin resend" in listed.stderr
         cluster.keel("admin", "resend", "--dir", cluster.folder)
     eventually(lambda: it.fetch("client", LEDGER, code=None).returncode == 0)
     assert it.refused("guest", LEDGER)

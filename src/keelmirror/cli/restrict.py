@@ -8,13 +8,19 @@ import click
 
 from keelmirror.cli.listing import PREFIXES, read_prefix
 from keelmirror.cli.options import dir_option, json_option, timeout_option
-from keelmirror.cli.report import finish, table
+from keelmirror.cli.report import finish, note, table
 from keelmirror.cli.token import admin_config
 from keelmirror.cluster.deployment import Deployment
-from keelmirror.cluster.operations import Operator, operating
+from keelmirror.cluster.operations import operating
+from keelmirror.cluster.resending import later
 from keelmirror.cluster.tokens import Tokens, in_force, name_unknown
 from keelmirror.errors import KeelError, UsageError
-from keelmirror.trust.restrictions import Restrictions, holder_of
+from keelmirror.trust.restrictions import (
+    RESTRICTED_SETTING,
+    Restrictions,
+    holder_of,
+    read_restrictions,
+)
 from keelmirror.trust.tokens import Grant
 
 Holders = dict[str, Grant]  # the tokens in force, as Restrictions names them
@@ -48,14 +54,15 @@ def restrict(
         raise UsageError("--allow, --disallow and --lift contradict each other")
     admin = admin_config(folder)
     tokens = Tokens(admin or Deployment(folder).client_config(admin=True), timeout)
-    saving: Tokens | Operator
-    with nullcontext(tokens) if admin else operating(folder, None, timeout) as saving:
+    with nullcontext() if admin else operating(folder, None, timeout) as operator:
         holders = {
             holder_of(it, each.name): each
             for it, each in tokens.grants().items()
             if in_force([each])
         }
-        after = saving.restrictions()
+        read = tokens.settings()
+        sent = operator.record.sent if operator else []  # which a restore may have lost
+        after = read_restrictions(later(sent, read).get(RESTRICTED_SETTING))
         if (lift or disallow) and (unknown := {*prefixes} - after.keys()):
             raise KeelError(f"{min(unknown)} is not among the prefixes that `keel restrict` lists")
         for prefix in prefixes:
@@ -64,7 +71,12 @@ def restrict(
                 after[prefix] = tuple(sorted(allowed - _named(holders, disallow)))
         _check_disallowed(prefixes, holders, disallow)
         if prefixes:  # also if nothing has changed, since an earlier try may not have spread
-            saving.set_restrictions(after := dict(sorted(after.items())))
+            saved = tokens.set_restrictions(after := dict(sorted(after.items())), read, sent)
+            if operator:
+                operator.note_sent(saved)
+        elif after != (enforced := read_restrictions(read.get(RESTRICTED_SETTING))):
+            after = enforced
+            note("keel: a restore has lost later restrictions: run `keel admin resend`")
     _show(after, holders, as_json)
 
 

@@ -27,7 +27,7 @@ from keelmirror.cluster.deployment import (
 )
 from keelmirror.cluster.keyfiles import delete_keys, new_key, read_keys
 from keelmirror.cluster.merging import is_list, merge_lists
-from keelmirror.cluster.resending import dated, due, later, overtaken
+from keelmirror.cluster.resending import dated, due, overtaken
 from keelmirror.cluster.tokens import in_force, name_taken, name_unknown, send
 from keelmirror.cluster.topology import Node
 from keelmirror.cluster.turnover import replaced_replicas, retire_nodes, start_nodes
@@ -53,7 +53,6 @@ from keelmirror.trust.policy import (
     SignInPolicy,
     read_provider_keys,
 )
-from keelmirror.trust.restrictions import RESTRICTED_SETTING, Restrictions, read_restrictions
 from keelmirror.trust.signing import SigningKey, seal_for
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
 from keelmirror.trust.tuf_files import ROOT_LIFETIME, make_root, offline_keys
@@ -70,7 +69,6 @@ STOCK_POLLS = 10
 _REPLACED_WHOLE = (
     KEEP_DELETED_SETTING,
     OLDEST_CLIENT_SETTING,
-    RESTRICTED_SETTING,
     SIGN_IN_SETTING,
     SECOND_PERSON_SETTING,
     SIGNERS_SETTING,
@@ -339,13 +337,11 @@ class Operator:
     def set_second_person(self, limit: int | None) -> None:
         self._commit([Set(CLUSTER_SETTINGS, SECOND_PERSON_SETTING, msgspec.json.encode(limit))])
 
-    def restrictions(self) -> Restrictions:
-        """The folder's, if a restore has lost them."""
-        settings = later(self.record.sent, asyncio.run(self._settings()))
-        return read_restrictions(settings.get(RESTRICTED_SETTING))
-
-    def set_restrictions(self, restrictions: Restrictions) -> None:
-        self._commit([Set(CLUSTER_SETTINGS, RESTRICTED_SETTING, msgspec.json.encode(restrictions))])
+    def note_sent(self, ops: Sequence[Set]) -> None:
+        """For `keel admin resend`, if a restore loses them."""
+        settings = {(op.group, op.name): op for op in (*self.record.sent, *ops)}
+        self.record.sent, self.record.unsent = list(settings.values()), []
+        self.deployment.store()
 
     # Webhooks
 
@@ -401,9 +397,7 @@ class Operator:
         arrived = retire_nodes(self.deployment, before)
         if not first_try:  # otherwise the command that made the change starts them
             self.started += start_nodes(self.deployment, arrived)
-        settings = {(op.group, op.name): op for op in (*self.record.sent, *self.record.unsent)}
-        self.record.sent, self.record.unsent = list(settings.values()), []
-        self.deployment.store()
+        self.note_sent(self.record.unsent)
 
     def _check_replacements(self) -> None:
         """Another replica may have failed since the change was interrupted."""

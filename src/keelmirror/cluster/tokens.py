@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from keelmirror.client.writer import Writer
 from keelmirror.cluster.deployment import write_config
-from keelmirror.cluster.resending import dated
+from keelmirror.cluster.resending import dated, later
 from keelmirror.config import CLUSTER_SETTINGS, ClientConfig
 from keelmirror.errors import KeelError, Rejected
 from keelmirror.trust.policy import LOGIN_KINDS, is_about_reading
-from keelmirror.trust.restrictions import RESTRICTED_SETTING, Restrictions, read_restrictions
+from keelmirror.trust.restrictions import RESTRICTED_SETTING, Restrictions
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
 from keelmirror.wire.writes import ALL_TOKENS, SETTINGS, Outcome, Set, SetRights, SignOut
 
@@ -59,14 +59,21 @@ class Tokens:
         saved = self._settings(ALL_TOKENS)
         return {it: msgspec.json.decode(text, type=Grant) for it, text in saved.items()}
 
-    def restrictions(self) -> Restrictions:
-        return read_restrictions(self._settings(SETTINGS).get(RESTRICTED_SETTING))
+    def settings(self) -> dict[str, bytes]:
+        return self._settings(SETTINGS)
 
-    def set_restrictions(self, restrictions: Restrictions) -> None:
-        """Dated, so that `keel admin resend` does not undo it."""
-        saved = [Set(CLUSTER_SETTINGS, *it) for it in self._settings(SETTINGS).items()]
+    def set_restrictions(
+        self, restrictions: Restrictions, read: dict[str, bytes], sent: Sequence[Set] = ()
+    ) -> list[Set]:
+        """Only if they are still as in the `read` settings. Returns what it has saved, which is
+        dated, so that `keel admin resend` does not undo it.
+        """
+        earlier = [Set(CLUSTER_SETTINGS, *it) for it in later(sent, read).items()]
         op = Set(CLUSTER_SETTINGS, RESTRICTED_SETTING, msgspec.json.encode(restrictions))
-        send(self._admin, dated([op], saved), self._timeout)
+        _, date = dated([op], earlier)
+        change = SetRights(op.group, op.name, op.value, read.get(op.name, b""))
+        send(self._admin, [change, date], self._timeout)
+        return [op, date]
 
     def _settings(self, path: str) -> dict[str, bytes]:
         async def ask() -> dict[str, bytes]:

@@ -163,6 +163,7 @@ class SetRights(Set, frozen=True):
     """One about who may read. A leader of 0.5.0 would save it as a Set, and enforce nothing."""
 
     new_feature = "restricting who may read"
+    replaces: bytes | None = None  # the value that its writer has read. Any other refuses it
 
 
 class FinishUpgrade(Op, frozen=True):

@@ -119,6 +119,8 @@ class DeltaPlan(Overlay):
         elif isinstance(step, Rotate):
             self._rotate(step)
         elif isinstance(step, Set):
+            if isinstance(step, SetRights):
+                self._require_unchanged(step)
             self._set(step.group, step.name, step.value)
             if (step.group, step.name) == (CLUSTER_SETTINGS, SIGN_IN_SETTING):
                 logins.sign_out(self, SignOut())  # so that no token outlives the rule that gave it
@@ -150,6 +152,12 @@ class DeltaPlan(Overlay):
     def _require_format(self, feature: str) -> None:
         if self.format < FORMAT:
             raise Objection("rejected", too_early(feature))
+
+    def _require_unchanged(self, op: SetRights) -> None:
+        now = self.setting(op.group, op.name) or b""
+        if op.replaces is not None and now not in (op.replaces, op.value):
+            step = "next: look at `keel restrict`, and run this again"
+            raise Objection("rejected", f"another change of the restrictions came first\n{step}")
 
     def _set(self, group: str, name: str, value: bytes) -> None:
         old = self.setting(group, name) if group == TOKEN_SETTINGS else None

@@ -278,7 +278,7 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
                 raise Objection("forbidden", f"the token of {grant.name} {lacks}")
             return WaiveStep(op, parse_target(op.target))
         if isinstance(op, Set):
-            return _set(Set(op.group, op.name, op.value), grant, ops)
+            return _set(op, grant, ops)
         if isinstance(op, writes.FinishUpgrade):
             _require(grant, "admin")
             if op.format != FORMAT:
