@@ -329,6 +329,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [promises-after-scale-and-reach](promises-after-scale-and-reach.md): The promises, checked after deleting and install reports.
 - [outside-checks-in-0.6](outside-checks-in-0.6.md): Earlier bugs' checks, run on 0.6's code.
 - [a-trial-of-the-operators-features](a-trial-of-the-operators-features.md): An independent trial of the operators' features.
+- [a-trial-of-restricted-names](a-trial-of-restricted-names.md): An independent trial of restricted names, and of an incident.
 - [faults-on-fifteen-machines](faults-on-fifteen-machines.md): Faults on 15 machines.
 - [a-thousand-machines](a-thousand-machines.md): What a run on 1,000 machines changed.
 - [where-the-time-goes](where-the-time-goes.md): The whole fleet's runs, phase by phase.
