@@ -1,7 +1,7 @@
 # A trial of restricted names, and an incident
 
 An independent tester used `keel restrict` and the incident tools from the manual, starting at 02bbc1ed. All ran as processes on one busy machine, with made-up packages, so this has no timings of installs.
-The main cluster had three replicas, four mirrors in two regions, intake with a local upstream, and a gateway. The tools were pip, uv, npm, Maven, Cargo, Go and crane.
+The main cluster had three replicas, four mirrors in two regions, intake with a local upstream, and a gateway. The tools were pip, uv, npm, pnpm, Yarn 4, Maven, Cargo, Go and crane.
 
 ## What was found
 
@@ -11,10 +11,10 @@ The main cluster had three replicas, four mirrors in two regions, intake with a 
 | Hang | A name that was closed after its proof came made the client [loop for ever](bugs/restrict-during-a-lookup-spins-for-ever.md) | 37f8fed1 |
 | Leak | `cargo/acme-pay-` left the crate `acme_pay_x` open, and other such names were called absent and sent upstream | 021d6bc2 |
 | Leak of a name | A token with a prefix tried to revoke a shared base layer. The refusal named the restricted image that had it too | 021d6bc2 |
-| Lost write | Four `keel restrict` ran at once with `KEEL_CONFIG`. All exited 0, and three prefixes were restricted | FIX10 |
-| Wrong answer | After a restore from a backup alone, and before `keel admin resend`, `keel restrict` listed a later prefix that was not in force | FIX9 |
+| Lost write | Four `keel restrict` ran at once with `KEEL_CONFIG`. All exited 0, and three prefixes were restricted | 03c3bd48 |
+| Wrong answer | After a restore from a backup alone, and before `keel admin resend`, `keel restrict` listed a later prefix that was not in force | 03c3bd48 |
 | Valid work refused | One restricted row in a vendor's list left `keel who` with no answer, and `keel revoke` with no search for bundled copies | e6b17537 |
-| Wrong advice | A refused install told the user to choose another version | by b5e14945 |
+| Wrong advice | A refused install told the user to choose another version | 021d6bc2 |
 
 Each case was run again after its fix, and held. Smaller things that are open are in [restricted-names](restricted-names.md#left-open), and here:
 
@@ -26,7 +26,8 @@ Each case was run again after its fix, and held. Smaller things that are open ar
 
 - **Routes.** A token without the right got no bytes, metadata or names from 38 paths of the gateway, either page, `keel list`, `log`, `review`, `who`, `status`, `prune`, `delete`, `policy show`, `import` or `/metrics`.
   Nor did it by digest, for held and deleted versions too, or by mounting a layer or pushing a manifest that names one. A layer that an open image shares stayed readable.
-- **Warm state.** A `KEEL_HOME` that a rightful token or job identity had used refused the next token. A shared cache got only open files, among them one that bundles a restricted package. A site's peer changed nothing.
+- **Warm state.** A `KEEL_HOME` that a rightful token or job identity had used refused the next token. A shared cache got only open files, among them one that bundles a restricted package. A machine in the site of a rightful peer was refused.
+  Copies stay in such a home, as the manual says: Yarn resolved from metadata that it had cached, and `taken-out` kept what pnpm had linked.
 - **Withdrawal.** A machine whose only mirror was cut off went on installing for 67 s, and was refused at 74 s. With one mirror paused, the next install and the gateway refused at once.
 - **A lagging mirror.** With a cut-off mirror named first, a token that had just been allowed could read, and so could one that had just been issued.
 - **Changes under load.** One token's right was given and taken back in a loop for 50 s. Its 140 installs each succeeded or said "restricted". A rightful reader's 22 installs and 122 downloads through the gateway all succeeded.
@@ -46,4 +47,4 @@ One mirror was killed and another paused before the revocation.
 
 ## Not tried
 
-TLS, object stores, webhooks, a person's sign-in, the pages in a browser (only their JSON), images from an upstream, pnpm, Yarn, Bun, Gradle, and a cluster whose nodes run different releases.
+TLS, object stores, webhooks, a person's sign-in, the pages in a browser (only their JSON), images from an upstream, Bun, Gradle, and a cluster whose nodes run different releases.
