@@ -118,8 +118,9 @@ def _with_companions(paths: list[Path]) -> Iterator[Path]:
     neighbours = cache(lambda folder: sorted(os.listdir(folder)))
     for path in paths:
         yield path
+        name = path.name
         for kind in ECOSYSTEMS.values():
-            if kind.claims(path):
+            if name.endswith(kind.suffixes) and kind.claims(path):
                 yield from map(path.with_name, kind.companions(path, neighbours(path.parent)))
 
 
