@@ -59,7 +59,7 @@ In the first pair the other benchmark was an import, which ran longer beside the
 
 **The second pair shows no gain in goodput, and cannot rule one out.** Its host withheld 33, 17 and 41 s of CPU from the new code's runs, and 27, 0.4 and 2 from the old one's. nginx, which ran beside, took 126 to 133 ms for an install
 in the former, and 128, 105 and 113 in the latter. The slowest revocation reached a client in 319 to 381 ms, from 586 to 945. In one run of the new code, an install that began over 5 s after the surge waited 20 s, as one does that falls into the backlog.
-So the 40 ms rest on the trace above, and still need a quiet machine. **The goals are missed.**
+So the 40 ms rest on the trace above, and [a quiet machine](the-servers-last-targets.md#overload) has since shown shorter waits and no more goodput. **The goals are missed.**
 
 ## What was not kept
 

@@ -8,7 +8,7 @@
 - **Fix:** After a part of a copy for which it waited over 30 ms for a core, a replica rests three times as long, up to 2 s. It also lets other work finish between parts.
   Its counting and surveying processes get their lower priority from it as they start, as its audits did.
 - **Test:** tests/node/test_feed.py::test_a_replica_that_waits_for_a_core_rests_between_the_parts_of_a_copy, and tests/node/test_background_processes.py
-- **Cost:** On such a machine a copy is about 30% slower. On an idle one nothing rests.
+- **Cost:** On such a machine a copy is about 30% slower. On an idle one nothing rests. Where the kernel groups processes neither by session nor by control group, other programs slow a large revocation's survey more than before.
 - **Attempt to break it:** None. The first run's logs were not kept, so this reproduces its symptoms, and may not be its only cause. A cold disk was not tried.
 
 Three replicas with 1.5 million versions in memory started beside 60 busy loops on six cores of a busy machine. Each was asked for copies by 24 readers. One run of 60 s each:
