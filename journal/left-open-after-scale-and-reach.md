@@ -11,7 +11,6 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 
 - Warm installs of uv projects were slower than before in eight pairs of nine, which runs in random order did not confirm ([the runs](around-the-scripts.md#the-result)).
 - Warm under `keel run`, the held-out projects went from 1.46 to 1.57 times their installer's time. The seconds fell, and the bare installers' fell more.
-- The 40 ms between a saturated mirror's handshakes [have shown no gain](a-saturated-mirrors-loop.md#results) in goodput. Time that on a quiet machine, and delete it if it does not earn its lines.
 
 ## Smaller faults
 
