@@ -148,6 +148,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [slow-is-not-stale](slow-is-not-stale.md): A slow fleet must not refuse valid installs.
 - [work-that-waiting-causes](work-that-waiting-causes.md): The extra work that waiting clients cause. **Partly replaced** by [a-saturated-mirrors-loop](a-saturated-mirrors-loop.md).
 - [a-saturated-mirrors-loop](a-saturated-mirrors-loop.md): Where a saturated mirror's CPU goes.
+- [the-servers-last-targets](the-servers-last-targets.md): Overload, bursts, one core, large revocations and imports, each beside its floor.
 - [a-host-short-of-cpu](a-host-short-of-cpu.md): Time spent waiting for a core does not count against a mirror.
 
 ## The client and its choice of mirrors
