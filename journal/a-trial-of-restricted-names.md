@@ -13,10 +13,12 @@ The main cluster had three replicas, four mirrors in two regions, intake with a 
 | Leak of a name | A token with a prefix tried to revoke a shared base layer. The refusal named the restricted image that had it too | 021d6bc2 |
 | Lost write | Four `keel restrict` ran at once with `KEEL_CONFIG`. All exited 0, and three prefixes were restricted | 03c3bd48 |
 | Wrong answer | After a restore from a backup alone, and before `keel admin resend`, `keel restrict` listed a later prefix that was not in force | 03c3bd48 |
+| Lost stop | In a merge, a publisher's release [ended someone else's hold](bugs/merge-lets-publisher-end-anothers-hold.md). Shown by a test of the merge, not on a cluster | See there |
+| Leak | A publisher's own program can [open restricted bytes by their digest](open/restrict-publisher-opens-bytes-by-digest.md) | Open |
 | Valid work refused | One restricted row in a vendor's list left `keel who` with no answer, and `keel revoke` with no search for bundled copies | e6b17537 |
 | Wrong advice | A refused install told the user to choose another version | 021d6bc2 |
 
-Each case was run again after its fix, and held. Smaller things that are open are in [restricted-names](restricted-names.md#left-open), and here:
+Each fixed case was run again, and held. Smaller things that are open are in [restricted-names](restricted-names.md#left-open), and here:
 
 - `keel log` shows the whole setting, with the tokens' ids. An auditor cannot read from it who gained or lost a right.
 - A waiver of a restricted package, by a token that may not read it, takes effect but says "Still held".

@@ -27,11 +27,11 @@ VERSIONS = "1", "2", "3"
 class History(Offline):
     """With the audit log, by which a merge tells what each side has done."""
 
-    def write(self, *ops, now=NOW):
+    def write(self, *ops, now=NOW, grant=ADMIN):
         for op in ops:
             plan = DeltaPlan(self.catalog.view(), ROOT, now)
             plan.begin(Tally())
-            log, step = AuditLog(plan, "tester"), step_of(op, ADMIN, [op])
+            log, step = AuditLog(plan, "tester"), step_of(op, grant, [op])
             assert not plan.take(step)
             log.note(step)
             log.save()

@@ -10,7 +10,9 @@ from keelmirror.authority.recovery.editor import Editor
 from keelmirror.authority.recovery.merge import Merged
 from keelmirror.authority.replication.log_tail import Unconfirmed
 from keelmirror.ecosystems.targets import parse_target
-from keelmirror.verify.leaves import HoldStatus, State, own_key
+from keelmirror.trust.tokens import Grant
+from keelmirror.verify.leaves import FORMAT, HoldStatus, State, own_key
+from keelmirror.wire.writes import FinishUpgrade
 from tests.authority.test_merge import both_ways, first, target_of
 from tests.support.authority import upload
 from tests.support.plans import NOW, ROOT, add, hold, release
@@ -114,6 +116,38 @@ def test_a_release_frees_what_was_published_under_its_hold_elsewhere(first):
     first.write(release(PROJECT), now=NOW + 2)
     for merged in both_ways(first, second):
         assert merged.of("a", "12") == [State.ALLOWED] * 2 and not merged.merged.held_again
+
+
+@pytest.mark.parametrize(
+    ("shared", "ours", "theirs", "state"),
+    [
+        ("", "H", "hr", State.HELD),
+        ("h", "H", "r", State.HELD),
+        ("", "h", "hr", State.ALLOWED),
+        ("h", "", "r", State.ALLOWED),
+        ("", "H", "hR", State.ALLOWED),
+        ("", "h", "H", State.HELD),
+        ("", "H", "h", State.HELD),
+    ],
+)
+def test_a_publisher_ends_no_one_elses_hold_through_a_merge(first, shared, ours, theirs, state):
+    """Each letter holds or releases: a small one as the publisher, a capital as an admin."""
+    publisher, times = Grant("ci", ("read", "publish"), ("pypi/a",)), iter(range(NOW + 1, NOW + 9))
+
+    def write(history, letters):
+        for letter in letters:
+            op = (hold if letter in "hH" else release)(VERSION)
+            history.write(op, now=next(times), **{"grant": publisher} if letter.islower() else {})
+
+    first.write(add("a", "1"), FinishUpgrade(FORMAT))
+    write(first, shared)
+    second = first.copy("second")
+    write(first, ours)
+    write(second, theirs)
+    for merged in both_ways(first, second):
+        assert merged.of("a", "1") == [state]
+        if state is State.HELD:
+            assert "not only its own" in merged.objection(release(VERSION), grant=publisher)
 
 
 def test_a_hold_of_another_version_undoes_no_exemption(first):

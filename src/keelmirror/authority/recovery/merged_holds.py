@@ -37,22 +37,24 @@ def _persons(
             return our if their_time == NEVER else their
         return [replace(_both(our[0], their[0]), since=our[0].since * (our_time > their_time))]
     if active(our):
-        return (
-            _unless_overtaken(their, their_time, we_held) if _ends(theirs, their, our_time) else our
-        )
+        is_ended = _ends(theirs, their, our[0], our_time)
+        return _unless_overtaken(their, their_time, we_held) if is_ended else our
     if active(their):
-        return our if _ends(ours, our, their_time) else their
+        return our if _ends(ours, our, their[0], their_time) else their
     return (their_time > our_time and _unless_overtaken(their, their_time, we_held)) or our
 
 
-def _ends(history: HoldHistory, records: list[Hold], placed: int) -> bool:
+def _ends(history: HoldHistory, records: list[Hold], hold: Hold, placed: int) -> bool:
     """Whether a history without an active hold has ended the other's, which was placed then.
 
     An exemption is from wider holds, and so ends none here that its history has not seen.
+    A publisher's release ends only that publisher's hold.
     """
     if placed == NEVER:  # it had that hold too
         return history.has_released
-    return _changed_at(history, [it for it in records if it.status is HoldStatus.ENDED]) > placed
+    ended = [it for it in records if it.status is HoldStatus.ENDED]
+    binding = [it for it in ended if it.publisher in ("", hold.publisher)]
+    return _changed_at(history, binding) > placed
 
 
 def _both(our: Hold, their: Hold) -> Hold:
@@ -60,7 +62,8 @@ def _both(our: Hold, their: Hold) -> Hold:
     reasons = dict.fromkeys(it for hold in (their, our) for it in hold.reason.split("; "))
     proposal = max(our, their, key=lambda it: (bool(it.proposer), bool(it.ranges)))
     reason, claimed = "; ".join(reasons)[:MAX_REASON], our.claimed or their.claimed
-    return replace(proposal, reason=reason, claimed=claimed)
+    publisher = our.publisher if our.publisher == their.publisher else ""
+    return replace(proposal, reason=reason, claimed=claimed, publisher=publisher)
 
 
 def _intakes(

@@ -539,7 +539,7 @@ def rest_of_release(plan: Overlay, step: StopStep) -> StopStep:
 def _ended(hold: Hold, version: int) -> Hold:
     """An advisory's scope is spelled out, to tell it from what the advisory names later."""
     ranges = (EVERYTHING,) if hold.id and hold.whole else hold.ranges
-    return replace(hold, status=HoldStatus.ENDED, ranges=ranges, since=version)
+    return replace(hold, status=HoldStatus.ENDED, ranges=ranges, since=version, publisher="")
 
 
 def _is_settled(hold: Hold, op: writes.Stop) -> bool:
