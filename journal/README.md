@@ -163,6 +163,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [tracing-the-slowest-installs](tracing-the-slowest-installs.md): What held up the slowest installs.
 - [one-policy-for-choosing](one-policy-for-choosing.md): One policy without I/O chooses mirrors.
 - [one-dial-for-an-install](one-dial-for-an-install.md): Removing needless dials and CPU from an install.
+- [the-clients-targets](the-clients-targets.md): Each target of a cold install, beside its floor.
 - [round-trips-to-another-region](round-trips-to-another-region.md): Fewer round trips when an install has to use another region.
 - [company-networks](company-networks.md): Proxies and failing name servers.
 - [a-cache-for-the-host](a-cache-for-the-host.md): A shared folder supplies bytes, and never a verdict.
