@@ -20,7 +20,7 @@ The runs with seed 81 were in turn, and lack the hedge from the other end. [The 
 
 - During `frozen`, the machine's cores waited 4.9 s for their host, and at most 1.1 s in the other runs. That may be the whole miss, but one run cannot rule out a loss.
 - In `region` and `region-slow` the harness called itself saturated: installs waited 27 and 56 ms for a core at p99. In `region` and `frozen`, warm installs began up to 0.03 s late.
-- `region-stalled` was cut off by a limit of 70 s on the whole run, of which setting up had taken over 40.
+- `region-stalled` was cut off by a limit of 70 s on the whole run, of which setting up had taken over 40. A small run on six saturated cores ended without a refusal, at a p99 of 3,886 ms, so the goal is not shown.
 
 ## The floors
 
