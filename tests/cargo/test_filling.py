@@ -63,6 +63,12 @@ async def test_what_is_unusual_or_asked_for_is_left_to_cargo(tmp_path, name):
     assert found == [f"src/own/{there.name}"] and not any(there.iterdir())
 
 
+async def test_a_crate_with_a_makefile_is_left_to_cargo_which_keeps_its_dates(tmp_path, name):
+    paths = "Makefile", "vendor/Makefile.in", "c/GNUmakefile", "c/rules.mk"
+    crates = [Crate(f"{name}{at}", {it: ""}) for at, it in enumerate(paths)]
+    assert await filled(tmp_path, *(it.list_in(tmp_path, "own") for it in crates)) == []
+
+
 async def test_a_request_waits_for_the_crate_that_is_being_unpacked(tmp_path, name):
     crate, begun, go = Crate(name).list_in(tmp_path, "own"), threading.Event(), threading.Event()
     filling = asyncio.create_task(filled(tmp_path, crate, before=lambda: begun.set() or go.wait()))

@@ -8,6 +8,7 @@ left to Cargo. See journal/cold-builds-of-cargo-and-gradle.md.
 
 import asyncio
 import os
+import re
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -27,6 +28,8 @@ from keelmirror.verify.leaves import Entry
 _PAUSE, _IDLE_LOOKS = 0.03, 60  # seconds between two looks at Cargo's index, and how many in vain
 _BATCH_FILES, _BATCH_BYTES = 24, 1 << 20
 _THREADS, _REMEMBERED = 4, 100_000
+# Cargo's own mark, and the files of `make`, which needs the archive's dates. Only Cargo sets those.
+_UNUSUAL = re.compile(rb"\.cargo-ok|[Mm]akefile|\.mk\b")
 _Place = tuple[str, str]  # of a crate's folder, and of its archive
 
 _asked_at: dict[bytes, float] = {}  # by digest
@@ -122,7 +125,7 @@ def _write(places: Sequence[_Place], contents: list[bytes | memoryview | Path]) 
     for ((folder, archive), content), found in zip(new.items(), opened, strict=True):
         tar, _, parts, empty_folders = found or (None, b"", [], "")
         is_usual = tar and tar.startswith(os.fsencode(f"{os.path.basename(folder)}/"))
-        if not (tar and is_usual) or empty_folders or any(b".cargo-ok" in it[0] for it in parts):
+        if not (tar and is_usual) or empty_folders or any(_UNUSUAL.search(it[0]) for it in parts):
             continue
         for paths, _, executable, spans in parts:
             actions = bytes([files.COPY]) * len(executable)
