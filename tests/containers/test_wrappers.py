@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from keelmirror.containers.commands import Command
 from keelmirror.containers.containerfile import Build, images_used
 from tests.containers.test_derived import COPY, SHOW, built
 from tests.containers.test_runtimes import build, node, outage, pulled, site
@@ -39,6 +40,32 @@ STAGES = "FROM a AS tools\nFROM b AS debug\nRUN x\nFROM c\n"
 )
 def test_only_the_images_that_the_target_needs_count(text, options, used):
     assert sorted(images_used(text, Build(**options))) == used.split()
+
+
+@pytest.mark.parametrize(
+    ("line", "used"),
+    [
+        ("build -qf other/Dockerfile app", "other"),
+        ("build -qfother/Dockerfile app", "other"),
+        ("build -qt other app", "app"),
+        ("build app --label other", "app"),
+        ("build --no-cache app --cert-dir other", "app"),
+        ("build --label other --compress app", "app"),
+        ("commit -qs box", "box"),
+        ("commit -q box", ""),
+    ],
+)
+def test_joined_options_and_a_folder_as_a_value_hide_no_source(line, used, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name in ("app", "other"):
+        os.mkdir(name)
+        (tmp_path / name / "Dockerfile").write_text(f"FROM scratch\nCOPY --from={name} x /")
+    (program := tmp_path / "podman").write_text(
+        """#!/bin/sh\necho '[{"Id": "0", "Image": "'$4'", "RepoTags": ["a.test/'$4':1"]}]'"""
+    )
+    program.chmod(0o755)
+    images = Command([str(program), *line.split()]).images()
+    assert [it.names for it in images] == [[f"a.test/{it}:1"] for it in used.split()]
 
 
 @pytest.mark.parametrize("seed", range(4))

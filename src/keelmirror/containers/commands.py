@@ -5,6 +5,7 @@ wrapper of the command asks first. It asks the program, since Docker's store is 
 """
 
 import os
+import re
 import subprocess
 import tempfile
 from contextlib import suppress
@@ -21,6 +22,9 @@ _SWITCHES = {"-D", "--debug", "--tls", "--tlsverify", "-r", "--remote", "--syslo
 _SWITCHES |= {"--transient-store", "-h", "--help", "-v", "--version"}
 _GROUPS = "image", "container", "builder", "buildx"
 _NO_CONTEXT = "-t", "--tag", "-f", "--file", "-o", "--output", "--target", "--build-arg"
+_BUILD_SWITCHES = {"-q", "--quiet", "--no-cache", "--pull", "--rm", "--force-rm", "--layers"}
+_BUILD_SWITCHES |= {"--load", "--push", "--squash", "--squash-all"}  # the usual ones
+_JOINED = re.compile("(-[qDps])([a-zA-Z].*)", re.DOTALL)  # a switch and the next option: -qf FILE
 _ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
 
 
@@ -30,7 +34,8 @@ class Command:
         self._program = arguments[:at]  # with the options that choose a store or a daemon
         if arguments[at : at + 1] and arguments[at] in _GROUPS:
             at = _after_options(arguments, at + 1)
-        self._verb, *self._words = arguments[at:] or [""]
+        self._verb, *words = arguments[at:] or [""]
+        self._words = [it for word in words for it in _apart(word)]
         self._names = self._sources()
 
     def images(self) -> list[Image]:
@@ -95,7 +100,8 @@ class Command:
     def _containerfile(self) -> str:
         """Empty if it is not on this machine, or in an archive."""
         pairs = zip(["", *self._words], self._words, strict=False)
-        plain = [it for before, it in pairs if before not in _NO_CONTEXT]
+        ranked = sorted(pairs, key=lambda pair: not _may_take_value(pair[0]))
+        plain = [it for before, it in ranked if before not in _NO_CONTEXT]
         context = next((it for it in reversed(plain) if it == "-" or os.path.isdir(it)), ".")
         if not (names := self._values("-f", "--file")):
             is_docker = os.path.basename(self._program[0]) == "docker"
@@ -135,6 +141,14 @@ def _after_options(arguments: list[str], at: int) -> int:
         is_whole = word in _SWITCHES or "=" in word or (word[1:2] != "-" and len(word) > 2)
         at += 1 if is_whole else 2
     return at
+
+
+def _apart(word: str) -> list[str]:
+    return [found[1], *_apart(f"-{found[2]}")] if (found := _JOINED.fullmatch(word)) else [word]
+
+
+def _may_take_value(word: str) -> bool:
+    return word.startswith("--") and "=" not in word and word not in _BUILD_SWITCHES
 
 
 def _is_of_files(output: str) -> bool:
