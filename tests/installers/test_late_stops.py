@@ -77,6 +77,7 @@ class Build:
     def is_refused(self, result):
         assert not (self.project / self.result).exists(), result.output
         assert result.returncode == 3 and f"refused {self.victim}" in result.stderr, result.output
+        assert REASON in result.stderr, result.output
 
 
 class Cargo(Build):
