@@ -51,6 +51,8 @@ The rule is for Python and npm. A Go proxy or a Maven repository in a folder is 
 - A pip that was upgraded without keel, as by `venv --upgrade-deps`, refused every `keel install` on a cluster with no upstream. Two outside checks showed it, whose environments have a current pip.
   It now stays with a warning, if neither the catalog nor an upstream has that release and it has laid nothing outside `pip/`. Nothing of it then runs unless somebody starts it, which the rule never denied, so the refusal had protected nobody.
   `keel check` still reports it. setuptools is not passed so, since it has a `.pth` file and builds import it.
+  An independent tester checked this. Other programs load entry points, as pytest does its plug-ins, so a pip that has any but commands is now refused too. And `keel install` itself starts that pip when it hands over.
+  It did so before too, but then exited 5. So one loss remains: if only the digest of that pip's wheel is revoked, and no catalog or upstream has the release, the install now exits 0 with the warning. Revoke it by name.
 - The first version refused valid work, which older tests showed: a package that an install script had made, a module folder that links to a checkout in the project, and a script whose first line was `#!python -E`. All pass now.
 - An install remembers each package by its inode and date, and so compares it once. The check always compares.
 - A package with other files than the listed wheels counts as the sdist. So a revoked sdist's build is denied below the gate. That comparison happens only where an sdist is stopped.

@@ -150,11 +150,15 @@ def test_a_fresh_environments_pip_passes(it):
     it.keel("check", ".")
 
 
-@pytest.mark.parametrize("extra", [{}, {"start.pth": "import os"}])
+PLUGIN = {"pip-91.0.dist-info/entry_points.txt": "[console_scripts]\n[pytest11]\nown = pip.own\n"}
+
+
+@pytest.mark.parametrize("extra", [{}, {"start.pth": "import os"}, PLUGIN])
 def test_an_upgraded_pip_that_nobody_lists_stays_if_it_is_only_pip(it, extra):
     with_environment(it)
     version, files = f"9{len(extra)}.0", {"pip/own.py": "1"} | extra
-    unpack(wheel(it.dist, "pip", version, files=files), it.site)
+    script = None if extra else "pip"
+    unpack(wheel(it.dist, "pip", version, files=files, script=script), it.site)
     said = it.keel("install", code=5 if extra else 0).stderr
     assert f"pkg:pypi/pip@{version}" in said and ("by name alone" in said) != bool(extra)
     it.keel("check", ".", code=1)

@@ -60,7 +60,9 @@ def _is_only_pip(info: Path, pin: Pin) -> bool:
     with suppress(*READ_ERRORS):
         if pin.release and pin.release.project == "pip" and not pin.digests:
             names = [name for name, _ in recorded(info)]
-            return bool(names) and all(map(own.fullmatch, names))
+            points = read_bytes(info / ENTRY_POINTS) if (info / ENTRY_POINTS).exists() else b""
+            is_plugin = b"[" in points.replace(b"[console_scripts]", b"")  # which others load
+            return bool(names) and all(map(own.fullmatch, names)) and not is_plugin
     return False
 
 
