@@ -1,4 +1,4 @@
-# Left open after the whole fleet's third run, deleting and reports
+# Left open at the release of 0.6.0
 
 The README lists the bugs that have a test. These have none yet, or are no more than a doubt.
 
@@ -19,8 +19,13 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 - An upstream's image that upstream removes during the week after a prune is not brought back.
 - `keel deploy --apply`, run again after it was killed, does not name the machines to set up.
 - The developers' page shows a deleted copy whose bytes upstream has changed as "not admitted yet".
+- That page does not judge a version again after it has read its README, which can take a minute, and it remembers a read that timed out.
+- A few messages about [restricted names](a-trial-of-restricted-names.md) mislead.
+- The policy's holds are told from others by the start of their reasons. Those are escaped and tested, but a field would be safer.
+- A few fallbacks for nodes of 0.4.0 remain, in `wire/http.py`, `client/freshness/link.py` and `consensus/replica.py`.
 - One branch of `cli/targets.py`, for a leader that cannot name a snapshot's builds, lost its test with the mixed clusters of older releases.
 
-## Checks that were not run
+## Checks
 
-328 of the 728 earlier outside checks ([the rest](outside-checks-in-0.6.md)), most of those about `keel run`, and `make matrix`. Intake now needs `cvss`, which is under the LGPL. The self-contained client does not have it.
+[All the outside checks](outside-checks-in-0.6.md#the-whole-run-before-the-release) have run, on code from before the last changes.
+Intake now needs `cvss`, which is under the LGPL. The self-contained client does not have it.
