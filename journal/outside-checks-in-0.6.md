@@ -22,7 +22,7 @@ Seven more of `install-` are left, and all from `installer-` to `verdict-`.
 ## The whole run, before the release
 
 All 761 checks ran, in two parts, six to eight at a time on eight cores of a busy machine: the 344 that had not run yet at ad35266f, and the other 417 at 02bbc1ed. That includes those of the bugs that 0.5.0 still had.
-737 passed at once. **Three of the other 24 found faults of this round that no test of ours had**, and all three were in the part that had been put off.
+737 passed at once. **Four of the other 24 found three faults of this round that no test of ours had**, and all were in the part that had been put off.
 
 | Check | Cause | Outcome |
 |---|---|---|
