@@ -158,6 +158,9 @@ class ComposedProjects(Projects):
         options = ["--ignore-scripts", "--ignore-engines", f"--registry={url}"]
         if yarn == "yarn4":
             (project / ".yarnrc.yml").write_text(_YARN_SETTINGS)
+            manifest = json.loads((project / "package.json").read_text())
+            manifest["resolutions"] = {"node-gyp": "link:none"}  # which it adds to native packages
+            (project / "package.json").write_text(json.dumps(manifest, indent=2) + "\n")
             options = ["--mode=update-lockfile"]
         command = ["node", PROGRAMS[yarn]["yarn"], "install", *options]
         run(command, cwd=project, env=env | registry_variables(url), timeout=600)
