@@ -332,6 +332,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [outside-checks-in-0.6](outside-checks-in-0.6.md): Earlier bugs' checks, run on 0.6's code.
 - [a-trial-of-the-operators-features](a-trial-of-the-operators-features.md): An independent trial of the operators' features.
 - [a-trial-of-restricted-names](a-trial-of-restricted-names.md): An independent trial of restricted names, and of an incident.
+- [a-trial-of-builds-and-installs](a-trial-of-builds-and-installs.md): An independent trial of builds, installers and the wrappers of containers.
 - [faults-on-fifteen-machines](faults-on-fifteen-machines.md): Faults on 15 machines.
 - [a-thousand-machines](a-thousand-machines.md): What a run on 1,000 machines changed.
 - [where-the-time-goes](where-the-time-goes.md): The whole fleet's runs, phase by phase.

@@ -59,7 +59,7 @@ See [the entry](verdicts-in-shared-memory.md). Another engineer has checked the 
 | Test | What has changed |
 |---|---|
 | `test_the_filter_pauses_just_the_listed_calls_in_each_abi` in tests/gate/test_loop.py | It also expects the pauses of `seccomp`, `prctl` and the calls that change mounts, and that marked calls pass |
-| `test_a_python_that_drops_root_without_cap_sys_ptrace_opens_a_public_file` in tests/known_bugs | A plain file now opens. It loads a native library, which is still denied |
+| `test_a_python_that_drops_root_without_cap_sys_ptrace_opens_a_public_file` in tests/known_bugs | A plain file now opens. It loads a native library, which is still denied. An independent tester found that sound, but no test asserted the part that was fixed. `test_another_users_process_is_judged_without_the_right_to_trace_it` now does |
 | `test_an_install_that_ended_before_an_outage_stays` in tests/known_bugs | It starts npm by its path, since by its name the bug is fixed. Another engineer has checked it |
 
 ## Choosing mirrors
@@ -107,17 +107,17 @@ Another engineer has checked them. The deep folder's ordinary work is asserted i
 
 | Test | What has changed |
 |---|---|
-| `test_a_python_package_runs_and_passes_the_check_until_it_is_stopped` in tests/deleting/test_installed_copies.py | It asserted [the bug](bugs/check-passes-other-code-of-deleted-version.md). As `test_a_python_package_runs_until_it_is_stopped` it expects exit 1, and 0 with the option. The rest is unchanged |
+| `test_a_python_package_runs_and_passes_the_check_until_it_is_stopped` in tests/deleting/test_installed_copies.py | It asserted [the bug](bugs/check-passes-other-code-of-deleted-version.md). As `test_a_python_package_runs_until_it_is_stopped` it expects exit 1, and 0 with the option. The rest is unchanged. An independent tester found it stricter |
 
 ## A stop during a build
 
 | Test | What has changed |
 |---|---|
-| `test_a_stop_of_a_crate_that_is_already_compiled_ends_the_build` and `test_no_program_starts_below_a_cargo_once_the_gate_hears_of_such_a_stop` in tests/cargo/test_cleared_crates.py, and the known bug's test | The second set a field of the gate's that has gone. tests/installers/test_late_stops.py has `cargo build`, `cargo run` from vendored sources and a Cargo started by its path. Each also asserts that no program was linked |
+| `test_a_stop_of_a_crate_that_is_already_compiled_ends_the_build` and `test_no_program_starts_below_a_cargo_once_the_gate_hears_of_such_a_stop` in tests/cargo/test_cleared_crates.py, and the known bug's test | The second set a field of the gate's that has gone. tests/installers/test_late_stops.py has `cargo build`, `cargo run` from vendored sources and a Cargo started by its path. Each also asserts that no program was linked. An independent tester found them stricter, but for the stop's reason, which they now assert again. `cargo run` is tested only from vendored sources, and that a second start is denied too is no longer asserted for Cargo |
 
 ## The proxy
 
 | Test | What has changed |
 |---|---|
-| `test_an_encoded_plain_answer_counts_by_what_it_decodes_to` in tests/installers/test_other_sites.py | Its two cases are now one test, with three more codings |
-| `test_a_garbled_handshake_gets_an_alert` in tests/agent/test_tls.py | It asks less. The agent's own TLS transport [is deleted](each-installer-beside-its-floor.md), and asyncio's closes the connection with no alert. As `test_a_garbled_handshake_ends_the_connection` it expects the error and the end |
+| `test_an_encoded_plain_answer_counts_by_what_it_decodes_to` in tests/installers/test_other_sites.py | Its two cases are now one test, with three more codings. An independent tester found it as strict |
+| `test_a_garbled_handshake_gets_an_alert` in tests/agent/test_tls.py | It asks less. The agent's own TLS transport [is deleted](each-installer-beside-its-floor.md), and asyncio's closes the connection with no alert. As `test_a_garbled_handshake_ends_the_connection` it expects the error and the end. An independent tester agrees that it asks less: the client loses the alert, and is still refused |

@@ -5,3 +5,5 @@ A later Cargo without keel then asks the index's host for paths that it lacks, u
 
 Nobody on the machine knows the right addresses then. Cargo reads the file before it looks for a cached crate, and fetches it again only when it updates the index. So the file is either there and wrong for downloads, or missing and fatal to an offline build.
 Deleting it would break `keel run -- cargo fetch` followed by `cargo build --offline`, for good where only keel can reach the packages. Keeping it costs one `cargo update`, and runs no stopped code.
+
+An independent tester read this and the code, and could not refute it. crates.io is not affected, since the agent gives its real address. The rest is slightly wider than stated: the earlier file is only in the agent's memory, so it is also lost if the agent dies during that command.

@@ -17,3 +17,5 @@ Two more ways were reasoned about, and not built:
 
 - Buildah writes the base's digest into a manifest's annotations, which would tell an honest base from a rebuild. But it is the same guess. A team that pushes `FROM vendor/db` with one `ENV`, and revokes that for mining coins, means the vendor's files.
 - An option of `keel revoke` could say that only the settings are meant. That would end the guess. But whoever knows to give it can as well push the base, which also works after the revocation.
+
+An independent tester read this and could not refute it. The two cases give the machine the same bytes, so any rule that starts the base also starts the rebuild.

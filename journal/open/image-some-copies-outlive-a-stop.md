@@ -11,3 +11,5 @@ What is left is a layer whose bytes nobody has at its stop, and whose unpacked d
 A token with prefixes stops other compressions only in its own repositories. That is the limit of the token, and the command says how to go beyond it.
 
 An image with a stopped layer in another compression can be pushed, and only its pulls and starts are refused. That layer's blob is still served by its own digest.
+
+An independent tester read this. The first point stands. The other two are choices, not limits: the revocation could take effect at once while only the erasing waits for the record, and the 10 minutes could be more. Both would keep revoked bytes for longer.

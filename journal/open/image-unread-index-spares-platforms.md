@@ -29,3 +29,5 @@ The 80 minutes are no such remainder. They are the price of 32 requests a second
 The distribution API lists a repository's tags, and the referrers of a subject. An index is no referrer of its platforms, and nothing lists manifests that have no tag. So a request can rule out one digest, and an exact search needs one for each.
 Resolving the tags first would find a tagged index sooner, but not one whose tag has moved, as it has once its publisher has pushed a fix. A higher rate would spend the allowance that upstream gives the company's pulls.
 A revocation that names the repository needs no search. All this was only reasoned about.
+
+An independent tester read this and could not refute it. The referrers of a platform do not include its index, and a configuration does not name it.

@@ -26,3 +26,7 @@ For bytes that stay in memory, the argument stands. It is too wide for an archiv
 That would also stop each harmless file in it, such as a script that its allowed releases share, so it needs a rule for which members count. It is not built.
 
 The remainder of plain HTTP was missing from the README, and is not beyond control. It [is now ended](../streamed-downloads.md#what-else-plain-http-let-through).
+
+## An independent tester's check
+
+The argument for TLS stands. By the code, two cases over plain HTTP belong to the remainder: the messages of a WebSocket, and an answer that a server of the same command calls data and that does not start as code does. Neither was run with revoked bytes.

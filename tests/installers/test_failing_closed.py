@@ -313,6 +313,8 @@ def test_another_users_process_is_judged_without_the_right_to_trace_it(py):
     reading = [*run, "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "cat"]
     assert good in trial.plain(*reading, f"{good}/__init__.py").stdout
     assert REASON in trial.plain(*reading, f"{py.name}/__init__.py", code=3).stderr
+    dropping = "import os; os.setuid(65534); open('/etc/passwd').close()"
+    trial.plain(*run, os.path.realpath(sys.executable), "-c", dropping)
 
 
 def test_a_maven_without_keels_extension_takes_no_unlisted_parent(java):
