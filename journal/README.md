@@ -316,6 +316,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [a-harness-that-can-be-believed](a-harness-that-can-be-believed.md): Keeping the load generator from distorting its results.
 - [a-simulator-of-the-fleet](a-simulator-of-the-fleet.md): A simulator that runs the client's own policy.
 - [twelve-real-projects](twelve-real-projects.md): Twelve public projects as the benchmark of installs.
+- [timing-the-release](timing-the-release.md): 0.5.0 and 0.6.0 in turns, with every run, and the source's size.
 - [quicker-ci](quicker-ci.md): Shortening CI.
 - [layered-folders](layered-folders.md): Layers within the largest folders.
 - [work-kept-for-later](work-kept-for-later.md): Why 0.5.0 left out unfinished features.
@@ -329,6 +330,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [promises-after-the-wrong-answers](promises-after-the-wrong-answers.md): The promises, checked after the fixes of wrong answers.
 - [promises-after-the-main-job](promises-after-the-main-job.md): The promises, checked after the work on speed.
 - [promises-after-scale-and-reach](promises-after-scale-and-reach.md): The promises, checked after deleting and install reports.
+- [promises-before-0.6.0](promises-before-0.6.0.md): The promises, checked before the release, with deleting, rights and the policy.
 - [outside-checks-in-0.6](outside-checks-in-0.6.md): Earlier bugs' checks, run on 0.6's code.
 - [a-trial-of-the-operators-features](a-trial-of-the-operators-features.md): An independent trial of the operators' features.
 - [a-trial-of-restricted-names](a-trial-of-restricted-names.md): An independent trial of restricted names, and of an incident.

@@ -11,9 +11,13 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 
 - Warm installs of uv projects were slower than before in eight pairs of nine, which runs in random order did not confirm ([the runs](around-the-scripts.md#the-result)).
 - Warm under `keel run`, the held-out projects went from 1.46 to 1.57 times their installer's time. The seconds fell, and the bare installers' fell more.
+- `target slow` now misses its 200 ms, and four timings of installs are over a tenth worse than earlier in this release ([the runs](timing-the-release.md)). The causes are not known.
 
 ## Smaller faults
 
+- While intake kept failing, some fetches of upstreams' files waited two minutes. That flag of [the check of the promises](promises-before-0.6.0.md#the-flags) is only partly traced.
+- [A trial of builds and installs](a-trial-of-builds-and-installs.md) left three small findings.
+- A large revocation that is interrupted, and whose next leader runs 0.5.0, can leave a version partly revoked. The command does not call it saved.
 - The bytes that `keel backup` reports include the holes that freed files have left in its packs.
 - `keel login` cannot give the scope `delete`.
 - An upstream's image that upstream removes during the week after a prune is not brought back.
@@ -28,4 +32,6 @@ The README lists the bugs that have a test. These have none yet, or are no more 
 ## Checks
 
 [All the outside checks](outside-checks-in-0.6.md#the-whole-run-before-the-release) have run, on code from before the last changes.
+The 258 controls of `make matrix` passed at 10b47e77. So did 894 tests of 70 randomly chosen short files on two cores; the whole suite would take about four hours there, and was not run.
+The README's first example worked from a git URL and from a wheel, and the self-contained client installed and was refused on that cluster. CI still takes over 20 minutes, against a goal of 15.
 Intake now needs `cvss`, which is under the LGPL. The self-contained client does not have it.
