@@ -14,7 +14,7 @@ The main cluster had three replicas, four mirrors in two regions, intake with a 
 | Lost write | Four `keel restrict` ran at once with `KEEL_CONFIG`. All exited 0, and three prefixes were restricted | 03c3bd48 |
 | Wrong answer | After a restore from a backup alone, and before `keel admin resend`, `keel restrict` listed a later prefix that was not in force | 03c3bd48 |
 | Lost stop | In a merge, a publisher's release [ended someone else's hold](bugs/merge-lets-publisher-end-anothers-hold.md). Shown by a test of the merge, not on a cluster | See there |
-| Leak | A publisher's own program can [open restricted bytes by their digest](open/restrict-publisher-opens-bytes-by-digest.md) | Open |
+| Leak | A publisher's own program can [open restricted bytes by their digest](bugs/restrict-publisher-opens-bytes-by-digest.md) | Fixed in 0.6.1 |
 | Valid work refused | One restricted row in a vendor's list left `keel who` with no answer, and `keel revoke` with no search for bundled copies | e6b17537 |
 | Wrong advice | A refused install told the user to choose another version | 021d6bc2 |
 

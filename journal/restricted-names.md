@@ -74,4 +74,4 @@ if that has changed. The command then says to run it again. It does not retry by
 - Go asks for every shorter path of a module. If those are closed, `keel run` names that refusal although the command succeeds.
 - `keel import` of a folder, by a token that may not read its names, counts files that were there already as imported.
 - A publisher's `keel hold` says that bundled copies could not be looked for, since that takes the scope `revoke` or `audit`.
-- A publisher who knows the SHA-256 of restricted bytes can [publish them under an open name](open/restrict-publisher-opens-bytes-by-digest.md).
+- A publisher who knows the SHA-256 of restricted bytes can [publish them under an open name](bugs/restrict-publisher-opens-bytes-by-digest.md).

@@ -71,10 +71,11 @@ class Refusal(NamedTuple):
     reason: str
     next_step: str
     position: int = -1  # in the caller's request, or -1 where it concerns them all
+    is_restricted: bool = False  # nothing is known of the package, only of this caller's rights
 
     def step_or(self, repair: str) -> str:
         """The way to another version, if one is known and the name is not restricted."""
-        return self.next_step if not repair or self.reason.startswith(RESTRICTED) else repair
+        return self.next_step if not repair or self.is_restricted else repair
 
     def __str__(self) -> str:
         return f"refused {self.package}: {self.state} ({self.reason})\nnext: {self.next_step}"

@@ -199,3 +199,46 @@ def test_a_publishers_release_leaves_wider_and_narrower_holds(own, other):
         assert own.states(OWN) == {"a-1.0.tar.gz": State.HELD}
     own.write(release(other))
     assert own.verdict(OWN).state is State.ALLOWED
+
+
+@pytest.mark.parametrize("reasons", [("no notes", "it corrupts data"), ("broken", "broken")])
+def test_neither_of_two_publishers_ends_the_hold_that_they_share(own, reasons):
+    for grant, reason in zip((CI, OTHER_CI), reasons, strict=True):
+        own.write(Stop("hold", OWN, reason), grant=grant)
+    for grant in (CI, OTHER_CI):
+        assert "not only its own" in own.objection(release(OWN), grant=grant)
+    assert all(it in own.verdict(OWN).reason for it in reasons)
+
+
+def test_a_publishers_hold_outlasts_a_release_that_was_decided_before_it(own):
+    own.write(hold(OWN))
+    late = Stop("release", OWN, seen=own.version)
+    own.write(Stop("hold", OWN, "it corrupts data"), grant=CI)
+    own.write(late)
+    assert own.verdict(OWN).state is State.HELD
+
+
+@pytest.mark.parametrize(
+    ("typed", "closed", "other"),
+    [
+        ("maven/com.acme", ["com.ACME/x", "com.Acme.pay/x"], "com.acne/x"),
+        ("maven/com.acme.*", ["com.acme/x", "com.acme.pay/x"], "com.acmes/x"),
+        ("maven/com.acme:Led", ["com.Acme/ledger", "com.acme/Ledger"], "com.acme.pay/Ledger"),
+        ("npm/@ACME/", ["@ACME/x", "@acme/x"], "@acmes/x"),
+        ("golang/example.com/acme/", ["example.com/Acme/x"], "example.com/acmes/x"),
+    ],
+)
+def test_no_other_spelling_of_a_name_is_open(offline, typed, closed, other):
+    kind = (prefix := read_prefix(typed)).partition("/")[0]
+    keys = {it: own_key(project_prefix(kind, it)) for it in (*closed, other)}
+    offline.put({key: Project(kind, name) for name, key in keys.items()})
+    completed(offline, restriction(offline, prefix))
+    for name, key in keys.items():
+        assert ReadAccess((prefix,)).may_read(f"{kind}/{name}") == (name == other)
+        assert ReadAccess((prefix,), (prefix,)).may_read(f"{kind}/{name}")
+        assert bool(offline.catalog.view().at(placeholder_key(key))) == (name != other)
+
+
+def test_a_right_does_not_open_a_prefix_that_is_restricted_in_another_case():
+    access = ReadAccess(("generic/Pay/", "generic/pay/"), ("generic/Pay/",))
+    assert access.may_read("generic/Pay/x") and not access.may_read("generic/pay/x")

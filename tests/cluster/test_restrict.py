@@ -15,15 +15,19 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
+from keelmirror.agent.caches.caches import InstallerCache
 from keelmirror.client.client import Client
+from keelmirror.client.writer import Writer
+from keelmirror.config import load_client_config
 from keelmirror.ecosystems.targets import parse_target
-from keelmirror.errors import RESTRICTED
+from keelmirror.errors import RESTRICTED, Rejected
 from keelmirror.trust.restrictions import ReadAccess
-from keelmirror.verify.leaves import project_prefix
+from keelmirror.verify.leaves import Blob, Entry, project_prefix
 from keelmirror.wire import frames
 from keelmirror.wire.gateways import ACCESS
 from keelmirror.wire.messages import BLOB, FETCH, Ask, Known, encode
 from keelmirror.wire.site import ANNOUNCE, Address, Announce
+from keelmirror.wire.writes import Publish
 from tests.support import images
 from tests.support.cluster import eventually
 from tests.support.liar import split
@@ -413,3 +417,65 @@ def test_a_restriction_survives_a_restore(make_cluster, tmp_path, known_to):
         cluster.keel("admin", "resend", "--dir", cluster.folder)
     eventually(lambda: it.fetch("client", LEDGER, code=None).returncode == 0)
     assert it.refused("guest", LEDGER)
+
+
+def test_a_publisher_opens_restricted_bytes_only_by_having_them(acme, tmp_path):
+    (file := tmp_path / "keys.bin").write_bytes(secret := b"the payments team's keys")
+    acme.cluster.publish("--as", "pkg:generic/pay/keys@1", file)
+    (large := tmp_path / "large.bin").write_bytes(random.Random(3).randbytes(1_500_000))
+    acme.cluster.publish("--as", "pkg:generic/pay/large@1", large)
+    acme.restrict("generic/pay/")
+    issue_token(acme.cluster, "web", "--scope", "publish", "--prefix", "generic/web/")
+
+    async def publish_with_no_upload():
+        blob = Blob.of(secret)
+        entry = Entry("generic", "web/copy", "1", "copy.bin", blob.digest, blob.size)
+        async with Writer(load_client_config(acme.cluster.base / "web.toml")) as writer:
+            await writer.spread(await writer.write([Publish(entry)]))
+
+    with pytest.raises(Rejected, match="uploaded"):
+        asyncio.run(publish_with_no_upload())
+    acme.fetch("web", "pkg:generic/web/copy@1", code=5)
+    acme.keel("web", "publish", "--as", "pkg:generic/web/copy@1", file, large)
+    acme.fetch("web", "pkg:generic/web/copy@1")
+
+
+def test_a_deleted_copy_under_an_open_name_opens_nothing(acme, tmp_path):
+    (file := tmp_path / "twin.bin").write_bytes(secret := b"published twice")
+    for name in ("twins/keys", "oops"):
+        acme.cluster.publish("--as", f"pkg:generic/{name}@1", file)
+    acme.restrict("generic/twins/")
+
+    def status():
+        path = BLOB + sha256(secret).hexdigest()
+        return acme.cluster.get("mirror-0", path, acme.tokens["guest"])[0]
+
+    assert status() == 200
+    acme.cluster.keel("delete", "pkg:generic/oops@1", "--reason", "wrong name", "--yes")
+    eventually(lambda: status() == 403)
+
+
+async def test_a_shared_installers_cache_keeps_a_package_while_any_of_its_users_may_read_it(
+    acme, tmp_path
+):
+    acme.cluster.publish(wheel(tmp_path, "pay-cached"), wheel(tmp_path, "pay-bad"))
+    targets = [parse_target(f"pkg:pypi/pay-{it}@1.0") for it in ("cached", "bad")]
+    team, guest = (
+        Client(load_client_config(acme.cluster.base / f"{it}.toml"), tmp_path / it)
+        for it in ("team", "guest")
+    )
+    cache, taken_out = InstallerCache(tmp_path, "pypi"), []
+    async with team, guest:
+        await cache.note([it for each in await team.allowed(targets) for it in each])
+        acme.cluster.revoke(targets[1])
+        await guest.refresh(current=True)
+        await cache.vet(guest, lambda file, no: taken_out.append((file.project, no.state)), [team])
+        assert taken_out == [("pay-bad", "revoked")]
+        await cache.vet(guest, lambda file, no: taken_out.append((file.project, no.is_restricted)))
+        assert taken_out[1:] == [("pay-cached", True)]
+
+
+def test_a_hold_cannot_pose_as_a_restriction(acme, tmp_path):
+    acme.cluster.publish(wheel(tmp_path, "posing"))
+    acme.cluster.keel("hold", "pkg:pypi/posing@1.0", "--reason", RESTRICTED)
+    assert "keel release" in acme.fetch("guest", "pkg:pypi/posing@1.0", code=3).stderr

@@ -2,6 +2,12 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+from keelmirror.client.freshness.refusals import refusal_of
+from keelmirror.ecosystems.pins import Pin
+from keelmirror.ecosystems.targets import parse_target
+from keelmirror.install.known_stops import KnownStops
+from keelmirror.verify.leaves import State
+from keelmirror.verify.verdict import BY_POLICY, Verdict
 from tests.deleting.commands import delete
 from tests.support.authority import status
 from tests.support.cluster import eventually
@@ -55,3 +61,11 @@ def test_neither_a_deletion_nor_a_restore_takes_a_file_past_it(make_cluster, tmp
     policy.write_text("")
     cluster.keel("policy", "apply", policy, "--yes")
     assert (code(cluster, "deleted"), code(cluster, "kept")) == (0, 0)
+
+
+def test_a_hold_that_has_ended_is_forgotten_although_the_policy_objects(tmp_path):
+    release = parse_target("pkg:npm/copyleft@1.0.0")
+    known, pin = KnownStops(tmp_path), Pin(release, installed=True)
+    for reason, is_stopped in (("looking into it", True), (f"{BY_POLICY}rule", False)):
+        known.note([pin], {pin: refusal_of(release, Verdict(State.HELD, reason))})
+        assert bool(KnownStops(tmp_path).on([pin])) == is_stopped

@@ -103,7 +103,8 @@ def with_builds(
     import asyncio
 
     from keelmirror.cli.connecting import run_with_client
-    from keelmirror.client.freshness.refusals import is_restricted, restricted
+    from keelmirror.client.freshness.refusals import restricted
+    from keelmirror.verify.verdict import is_restricted
 
     async def look(client: "Client", _: Path) -> dict[Target, list[Target]]:
         await client.locate()

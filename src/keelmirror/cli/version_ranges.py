@@ -6,7 +6,7 @@ from pathlib import Path
 from keelmirror.cli.connecting import run_with_client
 from keelmirror.cli.report import count, note
 from keelmirror.client.client import Client
-from keelmirror.client.freshness.refusals import is_restricted, restricted
+from keelmirror.client.freshness.refusals import restricted
 from keelmirror.client.upstream import REVALIDATED_AT_ONCE
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.ranges import read_range
@@ -14,6 +14,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.toolchains.scan.target_lists import VersionRange
 from keelmirror.verify.leaves import Entry, Leaf, Project, Release
+from keelmirror.verify.verdict import is_restricted
 
 SHOWN, LINES = 8, 50
 

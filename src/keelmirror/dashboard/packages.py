@@ -132,7 +132,7 @@ async def _grouped(findings: list[Finding]) -> list[Fields]:
 
 def _file_fields(entry: Entry) -> Fields:
     target = Target.of(entry)
-    state, reason, _ = target.verdict([entry])
+    state, reason, *_ = target.verdict([entry])
     return {
         "release": str(target.release),
         "version": entry.version,

@@ -88,7 +88,7 @@ class KnownStops:
         stopped, cleared = dict[Target, Refusal](), list[Target]()
         for pin in pins:
             keys = [Target(digest=it) for it in pin.digests] or [*filter(None, [pin.release])]
-            if pin not in refusals:
+            if pin not in refusals or is_policys(refusals[pin]):
                 cleared += keys
             elif len(keys) == 1:  # of several files, it is not said which is stopped
                 stopped[keys[0]] = refusals[pin]
@@ -104,6 +104,8 @@ class KnownStops:
         ended = (key for it in cleared for key in _keys(it)) if self._has_any() else ()
         for key, refusal in (dict.fromkeys(ended) | new).items():
             old = self._read(key)
+            if old and refusal and refusal.is_restricted:  # which says nothing of a stop's end
+                continue
             if old != refusal and not (old and old.state == "revoked" and key.digest):
                 self._unsaved[_name(key)] = refusal
         if self._unsaved:

@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from keelmirror.client.client import Client
-from keelmirror.client.freshness.refusals import is_restricted, restricted
+from keelmirror.client.freshness.refusals import restricted
 from keelmirror.client.writer import Writer
 from keelmirror.client.writer.public_names import versions_by_project
 from keelmirror.ecosystems import WITH_INSTALLERS, ecosystem, semver
@@ -38,6 +38,7 @@ from keelmirror.intake.work import MAX_WORKERS, Flights, ProcessPool
 from keelmirror.node.lanes import each
 from keelmirror.node.process import collect_by_the_clock
 from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Project, Release, State
+from keelmirror.verify.verdict import is_restricted
 from keelmirror.wire.writes import ENTRY_FILES, AnyOp, Notice, Outcome, Publish, PublishBeside, Tag
 
 PROJECTS_AT_ONCE = 32

@@ -4,12 +4,13 @@ Clients, mirrors, intake, the authority and the web page all ask here. The leave
 were proved or stored: those of other names are passed over.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple, Protocol
 
 from msgspec.structs import replace
 
+from keelmirror.errors import RESTRICTED
 from keelmirror.verify.leaves import (
     Entry,
     HeldBytes,
@@ -27,6 +28,8 @@ from keelmirror.verify.leaves import (
 
 BY_POLICY = "the policy's "  # a reason starts so only if nothing but the policy holds a file
 ABOUT_PUBLIC = HoldSource.ADVISORY, HoldSource.REMOVAL
+# In no catalog. It stands for all that a caller may not read, so whatever acts on stops refuses it.
+RESTRICTION = (Hold(HoldSource.PERSON, "", RESTRICTED),)
 _WHOLES = Release, Project
 _NAMED = Entry, Release, Project
 _ALLOWED = State.ALLOWED  # looking a member up takes longer than the comparison
@@ -62,6 +65,7 @@ class Verdict(NamedTuple):
     state: State
     reason: str = ""
     files: Sequence[Entry] = ()  # that may be installed
+    is_restricted: bool = False
 
     @property
     def stopped(self) -> bool:
@@ -155,6 +159,13 @@ def ruling(question: Question, leaves: Sequence[Leaf], versions: Versions | None
     """What the stops themselves say, listed or not. The authority stores it in each file's entry
     before it calls a stop saved, and `verdict` reads it from there.
     """
+    for leaf in leaves:
+        if (
+            type(leaf) is Project
+            and leaf.holds is RESTRICTION
+            and concerns(question, leaf, versions)
+        ):
+            return Verdict(State.HELD, RESTRICTED, is_restricted=True)
     reasons, leaves = [], _reaching(question, leaves, versions)
     for leaf in leaves:
         if type(leaf) is Tombstone and leaf.digest == question.digest:
@@ -171,6 +182,11 @@ def ruling(question: Question, leaves: Sequence[Leaf], versions: Versions | None
     if reasons:
         return Verdict(State.HELD, "; ".join(dict.fromkeys(it or "held" for it in reasons))[:1000])
     return Verdict(State.UNLISTED)
+
+
+def is_restricted(leaves: Iterable[Leaf]) -> bool:
+    """If so, they do not show that a project has no files."""
+    return any(type(it) is Project and it.holds is RESTRICTION for it in leaves)
 
 
 def holds_on(question: Question, leaves: Sequence[Leaf], versions: Versions | None) -> list[Hold]:
@@ -294,7 +310,7 @@ def for_series(series: str, leaf: Leaf) -> Leaf:
     """
     if type(leaf) is Project and leaf.source:
         return replace(leaf, holds=_on_own_files(leaf))
-    if type(leaf) is not Project or leaf.upstream:
+    if type(leaf) is not Project or leaf.upstream or leaf.holds is RESTRICTION:
         return leaf
     holds = (it for it in leaf.holds if it.source is HoldSource.PERSON or series in it.versions)
     return replace(leaf, holds=tuple(holds))

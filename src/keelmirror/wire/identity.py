@@ -117,6 +117,15 @@ async def current(source: str) -> str:
     return token
 
 
+def shown_now(source: str) -> str:
+    """It changes whenever `current` may come to stand for someone else."""
+    identity = _decoded(source)
+    try:
+        return _read(path) if (path := identity.file or identity.login) else ""
+    except NoIdentity:
+        return ""
+
+
 def is_missing(source: str) -> bool:
     """Whether a configuration has neither a token nor a job's identity."""
     return source.startswith(IDENTITY_SOURCE) and bool(_decoded(source).login)

@@ -13,7 +13,7 @@ import os
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -28,7 +28,7 @@ from keelmirror.disk import locked, replace_file, sync_folder
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.pins import READ_ERRORS
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.run.installers import INSTALLERS
 from keelmirror.toolchains.installers.eviction import Eviction
 from keelmirror.toolchains.installers.installer import EVICTED
@@ -214,8 +214,16 @@ class InstallerCache:
         starts, doubts = {it.digest_start for it in self._served.values()}, self._doubts(client)
         return doubts is None or (b"" in starts and doubts.isdisjoint(starts))
 
-    async def vet(self, client: Client, stopping: Callable[[Target, Refusal], None]) -> None:
-        """Act on what the client's newest beat does not allow, after telling of each."""
+    async def vet(
+        self,
+        client: Client,
+        stopping: Callable[[Target, Refusal], None],
+        others: Iterable[Client] = (),
+    ) -> None:
+        """Act on what the client's newest beat does not allow, after telling of each.
+
+        What it may not read is judged by the `others` that use this cache, and goes if none may.
+        """
         if not self._record.exists():
             async with self._writing:
                 if self._in_memory:
@@ -232,10 +240,9 @@ class InstallerCache:
             suspects.update(key for key, it in starts if not it or it in doubts)
         asked = [(key, it) for key in suspects - self._evicted for it in _questions(key)]
         gone, named = set(), set()
-        for refusal in (
-            await client.verdicts([it for _, it in asked], installed=True) if asked else []
-        ):
-            key, question = asked[refusal.position]
+        refusals, borrowed = await _refusals([it for _, it in asked], client, others)
+        for position, refusal in refusals.items():
+            key, question = asked[position]
             if refusal.cause is Cause.REVOKED or key.filename:
                 gone.add(key)
                 named.update([key] if question.project and refusal.cause is Cause.REVOKED else [])
@@ -247,7 +254,7 @@ class InstallerCache:
             await self.erase()
         elif gone := gone | {it for it in self._evicted if self._settled_at[it] < time.monotonic()}:
             await asyncio.shield(self._evict(gone))
-        self._unchecked -= suspects
+        self._unchecked = (self._unchecked - suspects) | ({asked[it][0] for it in borrowed} - gone)
         if doubts is None and await self._has_other_bytes(client):
             await self.erase()
         self._checked_at, self._keys = at, keys
@@ -402,6 +409,27 @@ class Caches(dict[str, InstallerCache]):
         if self._may_have_retired and not self.are_in_use():
             self._may_have_retired = False
             await asyncio.to_thread(pdm_packages.remove_unused, self.root)
+
+
+async def _refusals(
+    targets: list[Target], client: Client, others: Iterable[Client]
+) -> tuple[dict[int, Refusal], list[int]]:
+    """By position, each from the first client that may read it. And those that `client` may not."""
+
+    async def ask(client: Client, positions: Sequence[int]) -> dict[int, Refusal]:
+        asked = [targets[it] for it in positions]
+        found = await client.verdicts(asked, installed=True) if asked else []
+        return {positions[it.position]: it for it in found}
+
+    refusals = await ask(client, range(len(targets)))
+    borrowed = [at for at, it in refusals.items() if it.is_restricted]
+    for other in others:
+        if closed := [at for at, it in refusals.items() if it.is_restricted]:
+            with suppress(KeelError):  # its credentials may have ended
+                await other.refresh(current=other.head != client.head)
+                found = await ask(other, closed)
+                refusals = {at: it for at, it in refusals.items() if not it.is_restricted} | found
+    return refusals, borrowed
 
 
 def _questions(key: Target) -> list[Target]:

@@ -43,6 +43,7 @@ class Judge:
         self._clear: dict[Target, bool] = {}  # and whether each is unlisted
         self._projects: dict[Target, list[Leaf]] = {}  # of those that are, and for as long
         self._clear_at = client.head.record if client.head else None
+        self._asker = ""
         client.listeners.append(self._note_beat)
         self._bundled: dict[Target, tuple[Target, ...]] = {}  # for each listed release
         self._partly_stopped = set[Target]()  # the releases that were met with a stopped sdist
@@ -188,6 +189,8 @@ class Judge:
         """A later version of the catalog has another one, so it may be added to after a wait."""
         if self._client.head:
             self._note_beat(self._client.head)
+        if (asker := self._client.link.rights.asker) != self._asker:
+            self._asker, self._clear, self._projects = asker, {}, {}
         return self._clear
 
     async def _refusals(

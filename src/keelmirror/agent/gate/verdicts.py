@@ -15,9 +15,10 @@ from keelmirror.client.client import Client
 from keelmirror.client.freshness import installs
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.pins import Holding, Pin
-from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.install.known_stops import known_stops
+from keelmirror.trust.restrictions import name_of
 
 T = TypeVar("T")
 
@@ -70,7 +71,7 @@ class Verdicts:
         self.service, self._client = service, service.client
         self._known = known_stops(service.home)
         self.record, self._found = b"", dict[Pin, Refusal | None]()  # all as of that, or later
-        self._found_since = 0
+        self._found_since, self._asker = 0, ""
         self._tried_in_vain = float("-inf")
 
     async def on(self, pins: Sequence[Pin], install: int | None, since: int) -> dict[Pin, Refusal]:
@@ -132,7 +133,12 @@ class Verdicts:
 
     def known_among(self, pins: Sequence[Pin]) -> dict[Pin, Refusal]:
         """The stops that this machine has met, for when it can get no verdict."""
-        return self._known.on(pins)
+        rights = self._client.link.rights
+
+        def is_anothers(it: Refusal) -> bool:
+            return it.is_restricted and rights.was_readable(name_of(parse_target(it.package)))
+
+        return {pin: it for pin, it in self._known.on(pins).items() if not is_anothers(it)}
 
     async def _patiently(self, work: Awaitable[T], to_install: bool) -> T:
         client, task = self._client, asyncio.ensure_future(work)
@@ -160,6 +166,8 @@ class Verdicts:
         is_recent = max(since, now - _KEPT) <= self._found_since <= now
         if (record != self.record and not is_recent) or len(self._found) > _REMEMBERED:
             self.record, self._found, self._found_since = record, {}, now
+        if (asker := self._client.link.rights.asker) != self._asker:
+            self._asker, self._found = asker, {}
         found = self._found
         served = await self._served({it for it in pins if it not in found})
         found.update(dict.fromkeys(served))

@@ -29,9 +29,10 @@ from keelmirror.ecosystems.listing import (
 )
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
+from keelmirror.trust.restrictions import name_of
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, State
 from keelmirror.verify.lost import LOST_MANIFEST
-from keelmirror.verify.verdict import is_stopped
+from keelmirror.verify.verdict import is_restricted, is_stopped
 
 T = TypeVar("T")
 _Names = frozenset[str] | None
@@ -102,7 +103,13 @@ class Listings:
         if catching_up := CATCHING_UP.get():
             await asyncio.shield(catching_up)
         before = await client.refresh()
-        known = [self._proved[it] if self.has(it) else self.ahead.get(it) for it in projects]
+        names = [*map(name_of, projects)]
+        access = await client.link.rights.access(names)  # an identity may have been replaced
+        known = [
+            (self._proved[it] if self.has(it) else self.ahead.get(it))
+            for it, name in zip(projects, names, strict=True)
+            if access is not None and access.may_read(name)
+        ]
         is_new = len(found := [it for it in known if it]) < len(projects)
         if is_new:
             found = await client.lookup(projects, unless_young=unless_young)
@@ -344,9 +351,11 @@ def _narrowed(leaves: list[Leaf], only: _Names) -> list[Leaf]:
 
 
 def _is_whole(leaves: list[Leaf]) -> bool:
-    """Not so for an upstream's project of which only some releases have been taken."""
+    """Not so for an upstream's project of which only some releases have been taken, nor for a
+    name that the caller may not read.
+    """
     partial = any(type(it) is Project and it.upstream and not it.listed for it in leaves)
-    return bool(leaves) and not partial
+    return bool(leaves) and not (partial or is_restricted(leaves))
 
 
 async def _compute(leaves: list[Leaf], work: Callable[..., T], *arguments: object) -> T:

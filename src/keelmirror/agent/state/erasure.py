@@ -7,8 +7,9 @@ from pathlib import Path
 
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
+from keelmirror.client.freshness.refusals import is_policys
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, KeelError
+from keelmirror.errors import Cause, KeelError, Refusal
 from keelmirror.install.known_stops import KnownStops, known_stops
 from keelmirror.install.store import Store
 from keelmirror.verify.leaves import Entry
@@ -59,11 +60,17 @@ async def keep_forgetting_ended_holds(client: Client, home: Path, max_age: float
             continue
         try:
             if held := await asyncio.to_thread(known.holds):
-                still = {held[it.position].release for it in await client.verdicts(held)}
+                refusals = await client.verdicts(held)
+                still = {held[it.position].release for it in refusals if not is_policys(it)}
                 known.update({}, [it for it in held if it.release not in still])
             asked_at = head.record
         except (KeelError, OSError) as error:
             logging.warning("cannot ask whether holds have ended: %s", error)
+
+
+def _is_stop(refusal: Refusal) -> bool:
+    """Another caller of this home may have the right that this one lacks."""
+    return refusal.cause is Cause.REVOKED and not refusal.is_restricted
 
 
 async def _erase_stopped(
@@ -77,7 +84,7 @@ async def _erase_stopped(
     if not targets:
         return []
     refusals, places = await client.verdicts([*targets.values()], installed=True), [*targets]
-    stopped = {places[it.position]: it for it in refusals if it.cause is Cause.REVOKED}
+    stopped = {places[it.position]: it for it in refusals if _is_stop(it)}
     known.update({targets[digest].with_digest(digest): it for digest, it in stopped.items()})
     await _erase(store, [*stopped])
     refused = {places[it.position] for it in refusals}
@@ -94,7 +101,7 @@ async def _erase_carriers(
 ) -> None:
     if inside := [*{it for each in bundled.values() for it in each}]:
         refusals = await client.verdicts(inside)
-        stopped = {inside[it.position]: it for it in refusals if it.cause is Cause.REVOKED}
+        stopped = {inside[it.position]: it for it in refusals if _is_stop(it)}
         known.update(stopped)
         await _erase(store, [it for it in bundled if not stopped.keys().isdisjoint(bundled[it])])
 

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from keelmirror.agent.caches.caches import IN_USE, Caches
@@ -36,13 +36,19 @@ class CacheWatcher:
         async with self._checking:
             beat = service.client.head
             for cache in self.caches.values():
-                await cache.vet(service.client, stopping)
+                await cache.vet(service.client, stopping, self._clients_beside(service))
             if stopped:
                 self.known.update(stopped)
             self._vetted = beat
             pause = service.config.max_age * random.uniform(0.1, 0.5)
             self._blind_proofs_due = time.monotonic() + pause
             self.caches.open_for(service.client.fresh_for(beat))
+
+    def _clients_beside(self, service: Service) -> Iterator[Client]:
+        """Those of the commands that are running, as of when the first is needed."""
+        for other in dict.fromkeys(self.commands.services()):
+            if other is not service:
+                yield other.client
 
     async def watch(self, current: Callable[[], Service]) -> None:
         """Until cancelled. It acts well within the slack that a beat's lifetime leaves."""

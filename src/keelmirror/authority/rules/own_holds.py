@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from keelmirror.authority.rules.marking import sweep
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.steps import Objection, StopStep
-from keelmirror.authority.rules.stopping import is_published_here, with_hold
+from keelmirror.authority.rules.stopping import is_published_here, joined, with_hold
 from keelmirror.node.private_names import pseudonyms
 from keelmirror.verify.leaves import Hold, HoldSource, HoldStatus
 
@@ -34,7 +34,8 @@ def take(plan: Overlay, step: StopStep) -> None:
         plan.tally.hit(files)
         new = Hold(HoldSource.PERSON, "", op.reason, since=plan.version, publisher=own[0])
         if old and is_active and (is_later or old.publisher not in own):
-            new = old
+            new = joined(old, op, plan.version)
+            new = new if old.publisher in own else replace(new, publisher="")
     elif old and is_active:
         if old.publisher not in own:
             raise Objection("forbidden", f"{lacks}, and the hold on {target} is not only its own")

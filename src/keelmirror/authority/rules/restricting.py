@@ -10,7 +10,7 @@ from keelmirror.catalog.placeholders import PLACEHOLDER, PLACEHOLDERS, placehold
 from keelmirror.catalog.tables import RESTRICTIONS
 from keelmirror.catalog.view import View
 from keelmirror.node.restrictions import NAMING_SETTINGS, may_see
-from keelmirror.trust.restrictions import ReadAccess, read_restrictions
+from keelmirror.trust.restrictions import ReadAccess, loose, read_restrictions
 from keelmirror.verify.leaves import (
     TOMBSTONES,
     HeldBytes,
@@ -68,13 +68,22 @@ def complete(plan: Overlay, *, urgent: bool = False) -> None:
         plan.put_setting(*PROGRESS, msgspec.msgpack.encode(progress) if progress else b"")
 
 
+def _spellings(view: View, prefix: str) -> list[str]:
+    """The ways in which the catalog's names spell it, in order."""
+    starts = [""]
+    for at, letter in enumerate(prefix, 1):
+        letters = sorted({letter, letter.swapcase(), *"-_/"})
+        longer = (start + it for start in starts for it in letters)
+        alike = (it for it in longer if loose(it).startswith(loose(prefix[:at])))
+        starts = [it for it in alike if next(view.projects(it), None)]
+    return starts
+
+
 def _remaining(view: View, outsider: ReadAccess, progress: _Progress) -> Iterator[bytes]:
     """For each project or digest, its key if it needs a placeholder. It advances `progress`."""
     while progress.prefixes:
-        start = progress.prefixes[0]
-        if start.startswith("cargo/"):  # from its first - on, a name may be spelled otherwise
-            start = start.partition("-")[0]
-        for name in view.projects(start, progress.after):
+        starts = _spellings(view, progress.prefixes[0])
+        for name in (it for start in starts for it in view.projects(start, progress.after)):
             progress.after = name
             yield project_prefix(*name.split("/", 1)) if outsider.is_restricted(name) else b""
         progress.prefixes, progress.after = progress.prefixes[1:], ""

@@ -423,16 +423,20 @@ def _hold(plan: Overlay, step: StopStep, files: Files) -> None:
     ranges: tuple[Range, ...] = (EVERYTHING,) if proposer and op.all_versions else ()  # as a mark
     claimed = bool(proposer) and not op.advised
     if old and old.status is HoldStatus.ACTIVE:  # someone else's reason still stands
-        if op.reason not in old.reason:
-            new = replace(new, reason=f"{op.reason}; {old.reason}"[:MAX_REASON])
-        elif _is_later(old, op):  # an earlier attempt at this op has dated it
-            new = old
-        else:  # dated anew, so that a release which is under way does not end it
-            new = replace(new, reason=old.reason)
+        new = joined(old, op, plan.version)
         if old.proposer:
             proposer, ranges, claimed = old.proposer, old.ranges, claimed or old.claimed
     new = replace(new, proposer=proposer, ranges=ranges, claimed=claimed, publisher="")
     plan.amend(key, with_hold(leaf, new))
+
+
+def joined(old: Hold, op: writes.Stop, version: int) -> Hold:
+    """An active hold with this op's reason too. It is dated anew, so that a release which is under
+    way does not end it, unless an earlier attempt at this op has done that.
+    """
+    if op.reason not in old.reason:
+        return replace(old, reason=f"{op.reason}; {old.reason}"[:MAX_REASON], since=version)
+    return old if _is_later(old, op) else replace(old, since=version)
 
 
 def _release(plan: Overlay, step: StopStep, files: Files) -> bool:

@@ -4,12 +4,11 @@ from collections.abc import Iterable
 
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import RESTRICTED, Cause, Refusal, Refused, inert
-from keelmirror.verify.leaves import Entry, Hold, HoldSource, Leaf, Project, State
-from keelmirror.verify.verdict import BY_POLICY, Verdict, warnings_of
+from keelmirror.verify.leaves import Entry, Project, State
+from keelmirror.verify.verdict import BY_POLICY, RESTRICTION, Verdict, warnings_of
 from keelmirror.wire.wants import MIN_AGE, NEXT_STEP, NOT_COMPARED, UNDECIDED
 
 _WAIVE = "ask for `keel waive TARGET --for SECONDS --reason TEXT`"
-_RESTRICTED_HOLDS = (Hold(HoldSource.PERSON, "", RESTRICTED),)
 _STEPS = {
     "revoked": "use another release; a revocation is permanent",
     "held": "use another release, or ask for `keel release` if a person holds it,"
@@ -24,23 +23,17 @@ _STEPS = {
 
 def _refusal(target: Target, cause: Cause, state: str, reason: str, position: int) -> Refusal:
     refusal = Refusal(str(target.release), cause, state, reason, _STEPS[state], position)
-    if reason == RESTRICTED:
-        return refusal._replace(next_step=_STEPS["restricted"])
     return refusal._replace(next_step=_STEPS["policy"]) if is_policys(refusal) else refusal
 
 
 def as_held(target: Target) -> Project:
     """All that is known of a name that may not be read. Whatever acts on stops then refuses it."""
-    return Project(target.ecosystem, target.project, holds=_RESTRICTED_HOLDS)
-
-
-def is_restricted(leaves: Iterable[Leaf]) -> bool:
-    """If so, they do not show that a project has no files."""
-    return any(type(it) is Project and it.holds is _RESTRICTED_HOLDS for it in leaves)
+    return Project(target.ecosystem, target.project, holds=RESTRICTION)
 
 
 def restricted(target: Target, position: int = -1) -> Refusal:
-    return _refusal(target, Cause.REVOKED, "held", RESTRICTED, position)
+    refusal = _refusal(target, Cause.REVOKED, "held", RESTRICTED, position)
+    return refusal._replace(next_step=_STEPS["restricted"], is_restricted=True)
 
 
 def is_policys(refusal: Refusal) -> bool:
@@ -67,6 +60,8 @@ def warning_lines(files: Iterable[Entry]) -> list[str]:
 
 def refusal_of(target: Target, verdict: Verdict, position: int = -1) -> Refusal | None:
     """Of a digest alone, all that is asked is whether it is stopped."""
+    if verdict.is_restricted:
+        return restricted(target, position)
     if verdict.stopped:
         return _refusal(target, Cause.REVOKED, verdict.state.name.lower(), verdict.reason, position)
     if verdict.state is State.ALLOWED or not target.project:

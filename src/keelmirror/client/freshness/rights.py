@@ -18,6 +18,7 @@ from keelmirror.trust.tokens import IDENTITY_SOURCE, token_id
 from keelmirror.verify.leaves import Blob, Entry
 from keelmirror.wire.gateways import ACCESS
 from keelmirror.wire.http import Caller
+from keelmirror.wire.identity import shown_now
 from keelmirror.wire.messages import decode, encode
 
 OPINIONS = 2  # before a name is refused, since one mirror may lie
@@ -35,6 +36,7 @@ class _Known(NamedTuple):
     access: ReadAccess = UNRESTRICTED
     until: float = 0
     refuses_until: float = 0
+    asker: str = ""
 
 
 class Rights:
@@ -46,6 +48,7 @@ class Rights:
         self._trusted, self._caller, self._race = trusted, caller.showing(lambda _: token), race
         self._is_fixed, self._holder = not token.startswith(IDENTITY_SOURCE), token_id(token)[:16]
         self._path = folder / "access" if folder and self._is_fixed else None
+        self._token = token
         self._known, self._asking = _Known(), asyncio.Lock()
         self.trouble = ""  # why no mirror has said
 
@@ -54,11 +57,16 @@ class Rights:
         head = self._trusted.head
         return head.access if head else b""
 
+    @property
+    def asker(self) -> str:
+        """A verdict may be kept only while this stays the same: an identity can be replaced."""
+        return "" if self._is_fixed or not self.rules else shown_now(self._token)
+
     def at_hand(self, names: Collection[str]) -> ReadAccess | None:
         """As `access`, if that would ask nobody."""
         if not (rules := self.rules):
             return UNRESTRICTED
-        if self._known.rules != rules:
+        if (self._known.rules, self._known.asker) != (rules, self.asker):
             self._known = self._read(rules)
         known, now = self._known, time.monotonic()
         is_sure = now < known.refuses_until or all(map(known.access.may_read, names))
@@ -71,16 +79,25 @@ class Rights:
         async with self._asking:
             if (found := self.at_hand(names)) is not None:
                 return found
-            rules = self.rules
+            rules, asker = self.rules, self.asker
             if (found := await self._ask(names)) is None:
                 known = self._known
-                return known.access if known.rules == rules and known.until else None
+                return (
+                    known.access
+                    if known.until and (known.rules, known.asker) == (rules, asker)
+                    else None
+                )
             now = time.monotonic()
             until = math.inf if self._is_fixed else now + IDENTITY_SECONDS
             refuses = not all(map(found.may_read, names))
-            self._known = _Known(rules, found, until, now + REFUSAL_SECONDS * refuses)
+            self._known = _Known(rules, found, until, now + REFUSAL_SECONDS * refuses, asker)
             self._write(rules, found)
             return found
+
+    def was_readable(self, name: str) -> bool:
+        """As a mirror last told this caller, however long ago."""
+        self.at_hand(())
+        return bool(self._known.until) and self._known.access.may_read(name)
 
     def forget(self) -> None:
         """For when a mirror withholds what the token was said to read."""
