@@ -292,6 +292,17 @@ def test_a_replica_that_was_cut_off_during_a_move_shows_the_old_address_no_whole
         assert not whole(shown)
 
 
+def test_a_replica_that_missed_a_move_catches_up_while_the_new_one_leads(make_cluster):
+    cluster = make_cluster(authorities=5, mirrors=1)
+    miss_a_move(cluster, late := "authority-4")
+    while (name := cluster.leader()) != "authority-0":
+        cluster.restart(name)
+    cluster.revoke(DIGEST, "--timeout", "120")
+    version = status(cluster, "authority-0")["version"]
+    cluster.resume(late)
+    eventually(lambda: status(cluster, late).get("version", 0) >= version)
+
+
 def test_a_replica_that_missed_a_move_makes_a_majority_with_the_new_one(make_cluster):
     cluster = make_cluster(authorities=5, mirrors=1)
     miss_a_move(cluster, late := "authority-4")

@@ -228,7 +228,7 @@ class Authority:
             partial(keep_noting_misdated, member),
             member.epochs.former.run,
             self.merger.run,
-            partial(self.links.learn_membership, member.serving),
+            partial(self.links.learn_membership, self._is_following),
             guarded.enforce,
             self.origin.watch_for_stalls,
             partial(guarded.scrub, self.inventory.lost),
@@ -354,6 +354,9 @@ class Authority:
     def _awaits_merge(self) -> bool:
         """Which may name any blob here, or undo a deletion."""
         return bool(self.member.epochs.former.names()) or is_merging(self.catalog_writer.view())
+
+    def _is_following(self) -> bool:
+        return self.member.serving() and self.member.status().leader is not None
 
     def _leads(self) -> bool:
         return self.member.sequencer is not None

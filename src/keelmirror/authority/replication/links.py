@@ -208,15 +208,21 @@ class Links:
     async def serve_membership(self, _: web.Request) -> web.Response:
         return reply(self._membership.replacements(self._signed_catalog.view()))
 
-    async def learn_membership(self, serving: Callable[[], bool]) -> None:
-        """To catch up, a replica may need peers that only the catalog which it lacks knows of."""
-        mirrors = cycle(self._config.mirrors)
+    async def learn_membership(self, is_following: Callable[[], bool]) -> None:
+        """To catch up, a replica may need peers that only the catalog which it lacks knows of.
+
+        So may one that was only cut off, and still has a beat: the leader may be such a peer.
+        """
+        mirrors, beat = cycle(self._config.mirrors), None
         if self._outboxes:
             await self._learn_at_start([*islice(mirrors, min(len(self._config.mirrors), 3))])
         while True:
             await asyncio.sleep(LEARN_SECONDS)
-            if serving():  # a higher version may be that of a restore which the log has set aside
-                self._membership.told = Replacements()
+            earlier, beat = beat, self._signed_catalog.beat
+            if is_following():
+                # A higher version may be that of a restore which the log has set aside.
+                if beat is not earlier:
+                    self._membership.told = Replacements()
                 continue
             heard = [peer for peer, outbox in self._outboxes.items() if outbox.heard.is_set()]
             for url in (self._config.authorities[peer].url for peer in heard):
