@@ -128,3 +128,81 @@ def test_messages_pass_between_this_release_and_the_last():
     assert decode(b"\1" + msgspec.msgpack.encode(old), 3) == RaftMessage(
         0, 1, (1, 2, 3), Handover()
     )
+
+
+def slow_together(size, slow_ms):
+    """A bare majority runs, and all its wall clocks have been equally slow since it started."""
+    world = Director(size, markers=True)
+    world.run(100_000)
+    for node in world.nodes:
+        node.crash()
+        node.skew = -slow_ms
+    for node in world.nodes:
+        node.start()
+    world.runners = world.nodes
+    world.write()
+    world.runners = running = world.nodes[: size // 2 + 1]
+    for node in world.nodes[len(running) :]:
+        node.crash()
+    world.write()
+    return world, running
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("size", [3, 5])
+def test_clocks_that_are_all_put_right_are_no_missed_time(size, seed):
+    random = Random(seed)
+    world, running = slow_together(size, slow_ms := random.choice([1000, 2000, 60_000]))
+    vector = running[0].state.vector
+    for left in (slow_ms // 2, 0)[seed % 2 :]:
+        for node in random.sample(running, len(running)):
+            node.skew = -left
+            world.run(random.choice([0, 0, 300, 8000]))
+        world.write()
+    assert all(it.state.vector == vector for it in running)
+
+    # A peer that restarts has forgotten the step, and its word is no news either.
+    world.write()
+    world.run(1000)
+    (restarted := random.choice(running)).crash()
+    restarted.start()
+    world.write()
+    others = [at for at, it in enumerate(running) if it is not restarted]
+    assert all(running[at].state.vector[at] == vector[at] for at in others)
+
+
+def test_a_step_of_a_clock_that_never_agreed_excuses_nothing():
+    world, forgetful, [other], position = forgotten_write(3, (True, True), seconds=300)
+    other.crash()
+    other.skew = -1_000_000
+    other.start()
+    world.run(10_000)
+    other.skew = 0
+    keeps(world, forgetful, [other], position)
+
+
+def test_two_that_are_rolled_back_together_do_not_excuse_each_other():
+    world = Director(5)
+    world.run(1000)
+    leader, *forgetful = world.nodes[:3]
+    rest = world.nodes[3:]
+    world.wait(lambda: all(it.state.synced for it in forgetful))
+    snapshots = [it.snapshot() for it in forgetful]
+    world.split(*rest)
+    position = world.write()
+    for node in (leader, *forgetful):
+        node.crash()
+    world.run(300_000)
+    world.promises._no_majority_lacks_a_saved_write = lambda: None
+    for node, snapshot in zip(forgetful, snapshots, strict=True):
+        node.roll_back(snapshot, timer_stood_still=True, wall_stood_still=True)
+        node.skew = 0
+    world.runners = world.nodes
+    world.run(10_000)
+    for node in rest:
+        node.state.missed_time._readings.clear()  # as a restart does
+    world.heal()
+    assert not world.run(30_000, lambda: any(it.leading for it in world.nodes))
+    leader.start()
+    world.settle()
+    assert all(it.state.log.has(position) for it in world.nodes)

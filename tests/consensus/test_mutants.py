@@ -430,7 +430,7 @@ MUTANTS = {
     ),
     "its wall clock counts if a peer's agrees": (
         "missed_time.py",
-        "if min(now.wall, message.wall_ms) - self._lead > most:",
+        "if min(now.wall, message.wall_ms) - self._lead > most and not is_step:",
         "if False:",
         "test_its_wall_clock_tells_it",
     ),
@@ -439,6 +439,24 @@ MUTANTS = {
         "min(now.wall, message.wall_ms)",
         "max(now.wall, message.wall_ms)",
         "test_stalls_slow_links",
+    ),
+    "a step of both wall clocks is no missed time": (
+        "missed_time.py",
+        " and not is_step:",
+        ":",
+        "test_clocks_that_are_all_put_right",
+    ),
+    "only a peer whose clock has agreed shows a step": (
+        "missed_time.py",
+        " and abs(message.wall_ms - now.wall) <= self._settings.allowance_ms:",
+        ":",
+        "test_a_step_of_a_clock_that_never_agreed",
+    ),
+    "a step counts once a majority has it": (
+        "missed_time.py",
+        "message.wall_ms, committed_ms)",
+        "message.wall_ms)",
+        "test_two_that_are_rolled_back_together",
     ),
     "quorum check": (
         "clocks.py",

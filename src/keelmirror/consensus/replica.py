@@ -269,7 +269,9 @@ class Replica:
             self._recover(now)
         time.awake = now.steady
         if message:
-            time.learn(message, bool(self.recovery), now)
+            is_kept = state.log.base.index < state.commit <= state.log.last.index
+            committed_ms = state.log.entry(state.commit).dated_ms if is_kept else 0
+            time.learn(message, bool(self.recovery), committed_ms, now)
 
     def _learn_incarnations(self, vector: tuple[int, ...], now: Now) -> None:
         known = self.state.vector
