@@ -34,3 +34,18 @@ A merge gave an internal name to the internal side. With a backup from before a 
 Giving back needs the scope `revoke`, as claiming does: a token that may only publish must not open a private name to strangers. Go is left out, since a fork has its own path, and the checksum database would not know the version.
 
 An independent tester found that upstream could later add a file to a version that the company had taken, and that pip then preferred it. The leader now passes over upstream's files for such a version.
+
+## What a copy is
+
+At first a file counted as a copy if upstream had its version. That dropped a self-compiled wheel, and a private project's releases that a stranger had numbered alike. Now intake says which digests upstream's files have, and admits none.
+
+| The files, besides builds | Taken for | Why |
+|---|---|---|
+| At least one has upstream's bytes | The public project | Others under upstream's versions are named, since they need a version of their own |
+| Other bytes under upstream's file name, and no copy | Another project | If that is wrong, `keel give-back` undoes it. The other mistake would deliver a stranger's code |
+| Only files that upstream lacks, under its versions | Not known | A self-compiled wheel and a private sdist look alike, so nothing of the project is imported |
+
+Having the copies admitted by `only_if` was considered. It would have listed a stranger's project before the name was decided.
+
+A give-back names its copies, and they become upstream's. Intake could have adopted them by itself, but none of its writes may change a file that is published here.
+Their origin is `given back`, by which a merge still knows a name that has no own build left.

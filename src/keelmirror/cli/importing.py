@@ -79,6 +79,9 @@ def import_(
     if report.deleted:
         fields["deleted"] = report.deleted
         summary += f" Of those, {report.deleted:,} stay deleted: `keel publish` puts one back."
+    if report.upstreams:
+        fields["upstreams"] = report.upstreams
+        summary += f" {report.upstreams:,} are left to upstream, which has the same bytes."
     if tags := report.absent_tags:
         fields["absent_tags"] = tags
         shown = ", ".join(tags[:SHOWN])

@@ -113,10 +113,9 @@ async def _send(
 ) -> Outcome:
     async with Writer(config, timeout=timeout) as writer:
         entries = [it.entry for it in uploads]
-        if any(it.beside for it in uploads):
-            await _prepare_beside(config, writer, entries)
-        elif not claim and any(is_build(it.ecosystem, it.version) for it in entries):
-            await _require_no_clash(config, writer.timeout, entries)
+        beside = any(it.beside for it in uploads)
+        if beside or (not claim and any(is_build(it.ecosystem, it.version) for it in entries)):
+            await _check_names(config, writer.timeout, entries, beside)
         size = sum(upload.entry.size for upload in uploads)
         with progress("Uploading", len(uploads), size) as advance:
             outcome = await writer.publish(uploads, tag=tag, progress=advance, claim=claim)
@@ -124,23 +123,15 @@ async def _send(
     return outcome
 
 
-async def _require_no_clash(config: ClientConfig, timeout: float, entries: list[Entry]) -> None:
+async def _check_names(
+    config: ClientConfig, timeout: float, entries: list[Entry], beside: bool
+) -> None:
     from keelmirror.client.client import Client
+    from keelmirror.client.writer.giving_back import prepare_beside
     from keelmirror.client.writer.public_names import require_no_clash
 
-    if entries := [it for it in entries if it.ecosystem in config.upstreams]:
-        async with Client(config, home_path(), timeout=timeout) as client:
-            await require_no_clash(client, entries)
-
-
-async def _prepare_beside(config: ClientConfig, writer: Writer, entries: list[Entry]) -> None:
-    from keelmirror.client.client import Client
-    from keelmirror.client.writer.giving_back import follow_upstream
-
-    async with Client(config, home_path(), timeout=writer.timeout) as client:
-        projects = list({Target.of(it).whole: None for it in entries})
-        for project in await follow_upstream(client, writer, projects):
-            note(f"keel: {project} is given back to upstream, and its files here stay")
+    async with Client(config, home_path(), timeout=timeout) as client:
+        await (prepare_beside if beside else require_no_clash)(client, entries)
 
 
 @click.command()
@@ -149,11 +140,12 @@ async def _prepare_beside(config: ClientConfig, writer: Writer, entries: list[En
 def give_back(texts: Sequence[str], timeout: float) -> None:
     """Let upstream supply a name that was published here, given as pkg:pypi/NAME.
 
-    Its files stay, as with `keel publish --beside-upstream`. Never do this to a private name:
-    whoever has it upstream could then supply its releases. Needs the scopes publish and revoke.
+    Its files stay: copies of upstream's as upstream's, and the others as with `keel publish
+    --beside-upstream`. Never do this to a private name: whoever has it upstream could then supply
+    its releases. Needs the scopes publish and revoke.
     """
     from keelmirror.client.client import Client
-    from keelmirror.client.writer.giving_back import follow_upstream
+    from keelmirror.client.writer import giving_back
 
     projects = list(dict.fromkeys(map(parse_target, texts)))
     if other := next((it for it in projects if it.version or not it.project), None):
@@ -165,7 +157,7 @@ def give_back(texts: Sequence[str], timeout: float) -> None:
             Writer(config, timeout=timeout) as writer,
             Client(config, home_path(), timeout=timeout) as client,
         ):
-            await follow_upstream(client, writer, projects)
+            await giving_back.give_back(client, writer, projects)
 
     uvloop.run(send())
     say(*(f"{it} now comes from upstream." for it in projects))

@@ -3,12 +3,17 @@
 import os
 import re
 from collections.abc import Collection, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.archives import find_archives, walk
+from keelmirror.ecosystems.maven.paths import TIMESTAMP
 from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.upstream import seconds_of
+
+EARLIEST_DATE = 946_684_800  # 2000. Reproducible builds date their files 1970, 1980 or 1985
 
 # Checksums, signatures, pages and notes, which a registry keeps beside its packages.
 _BY_PRODUCT = re.compile(
@@ -30,6 +35,15 @@ class Found(NamedTuple):
             for path, why in self.left_out.items()
             if not projects or os.path.isdir(path) or _plain(path.name).startswith(starts)
         ]
+
+
+def date_of(path: Path, file: Target) -> int:
+    """When it was published, or 0. Copying a folder keeps a snapshot's timestamp, but no mtime."""
+    stamp = re.search(f"{TIMESTAMP}$", file.version or "") if file.ecosystem == "maven" else None
+    date = seconds_of(stamp[0].partition("-")[0].replace(".", "T")) if stamp else 0
+    with suppress(OSError):
+        date = date or int(path.stat().st_mtime)
+    return date if date >= EARLIEST_DATE else 0
 
 
 def _plain(name: str) -> str:

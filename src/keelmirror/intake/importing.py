@@ -15,9 +15,9 @@ from msgspec.structs import replace
 from keelmirror.client.client import Client
 from keelmirror.client.freshness.refusals import restricted
 from keelmirror.client.writer import Writer
-from keelmirror.client.writer.public_names import versions_by_project
 from keelmirror.ecosystems import WITH_INSTALLERS, ecosystem, semver
 from keelmirror.ecosystems.archives import InspectedArchive, files_from
+from keelmirror.ecosystems.builds import WITH_BUILDS
 from keelmirror.ecosystems.manifest import decode_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import (
@@ -28,8 +28,8 @@ from keelmirror.ecosystems.upstream import (
     usable_hashes,
 )
 from keelmirror.errors import Forbidden, KeelError, Refused, Rejected, UnknownFate, UsageError
-from keelmirror.intake.folders import Found
-from keelmirror.intake.imported_names import ImportedNames
+from keelmirror.intake.folders import Found, date_of
+from keelmirror.intake.imported_names import ImportedNames, Place
 from keelmirror.intake.reconcile import notice_of
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
@@ -55,6 +55,7 @@ class Report:
     imported: int = 0
     present: int = 0
     deleted: int = 0  # of those
+    upstreams: int = 0  # files that are left to upstream, which has the same bytes
     problems: list[str] = field(default_factory=list)
     absent_tags: list[str] = field(default_factory=list)  # that may have been deleted here
     notes: list[str] = field(default_factory=list)  # about names that upstream has too
@@ -77,8 +78,11 @@ class Importer:
         self._internal: Flights[bool] = Flights(REMEMBERED_SECONDS)
         self._whole: Flights[bool] = Flights(REMEMBERED_SECONDS)
         self._met: set[Target] = set()  # the projects that the folders have
+        # The folders' files of the projects whose place depends on all of them, with their digests.
+        self._undecided = defaultdict[Target, dict[Target, bytes]](dict)
+        self._may_date: asyncio.Task[bool] | None = None
         self.report = Report()
-        self._names = ImportedNames(client, writer, self.report.notes, beside=beside)
+        self._names = ImportedNames(client, self.report.notes, beside=beside)
 
     @asynccontextmanager
     async def _attempt(self, what: object) -> AsyncIterator[None]:
@@ -90,17 +94,52 @@ class Importer:
             self.report.problems.append(f"{what}: {error}")
 
     async def _publish(
-        self, package: InspectedArchive, content: Path | bytes, more: Sequence[AnyOp] = ()
+        self,
+        package: InspectedArchive,
+        content: Path | bytes,
+        place: Place,
+        more: Sequence[AnyOp] = (),
     ) -> None:
         entry, attachments = package
-        if is_beside := Target.of(entry).whole in self._names.beside:
+        if place.is_beside:
             more = [it for it in more if type(it) is not Tag]
+        dated = await self._permitted_date(entry, entry.published)
         await self._saver.save(
-            [(PublishBeside if is_beside else Publish)(entry, dated=entry.published), *more],
+            [(PublishBeside if place.is_beside else Publish)(entry, dated=dated), *more],
             {entry.blob: content, **{Blob.of(a): a for a in attachments}},
         )
         self.report.imported += 1
         self._advance(1, entry.size)
+
+    async def _permitted_date(self, entry: Entry, date: int) -> int:
+        """0 if the token may not date files."""
+
+        async def objection(dated: int) -> str:
+            try:
+                await self._writer.write([Publish(entry, dated=dated)], preview=True)
+            except Rejected as error:
+                return str(error)
+            return ""
+
+        async def may_date() -> bool:
+            if (why := await objection(date)) and why != await objection(0):
+                self.report.notes.append(f"the files are dated today, since {why}")
+                return False
+            return True
+
+        if date and not self._may_date:
+            self._may_date = asyncio.create_task(may_date())
+        return date if self._may_date and await self._may_date else 0
+
+    async def _keep(self, old: Entry, date: int) -> None:
+        """Skip a file that is here, but for an earlier date. A publish would end its deletion."""
+        if old.is_stored and 0 < date < old.published and await self._permitted_date(old, date):
+            await self._saver.save([Publish(old, dated=date)])
+        self._skip(old)
+
+    def _leave_to_upstream(self, size: int) -> None:
+        self.report.upstreams += 1
+        self._advance(1, size)
 
     def _skip(self, entry: Entry) -> None:
         self.report.present += 1
@@ -109,7 +148,7 @@ class Importer:
 
     async def _lost(self, entries: Sequence[Entry]) -> set[Blob]:
         """The files among these of the catalog whose bytes the leader lacks, as after a restore."""
-        if not (kept := [it for it in entries if it.state is not State.REVOKED]):
+        if not (kept := [it for it in entries if it.is_stored]):
             return set()
         # A preview also lists files that are safe in one store while another is down.
         if await self._whole.run(None, self._writer.leader_is_whole):
@@ -133,13 +172,39 @@ class Importer:
         if names and not only:
             raise UsageError("--names has no valid name")
         self.report.problems += found.lost(only)
+        places = dict[Target, Place | KeelError]()
+
+        async def decide(project: Target) -> None:
+            files = self._undecided[project]
+
+            async def digest_of(file: Target) -> bytes:
+                return files[file]
+
+            try:
+                places[project] = await self._names.place(project, files, digest_of)
+            except Rejected as error:
+                places[project] = error
+
         paths = list(found.files)
-        batches = (paths[at : at + FOLDER_BATCH] for at in range(0, len(paths), FOLDER_BATCH))
-        await each(batches, partial(self._some_files, found, only), BATCHES_AT_ONCE)
+        while paths:  # those of undecided projects are read twice, since keeping all takes memory
+            batches = [paths[at : at + FOLDER_BATCH] for at in range(0, len(paths), FOLDER_BATCH)]
+            paths = []
+            await each(
+                batches, partial(self._some_files, found, only, places, paths), BATCHES_AT_ONCE
+            )
+            await each(self._undecided.keys() - places.keys(), decide, PROJECTS_AT_ONCE)
         lacking = (it for it in names if self._met.isdisjoint(_projects([it])))
         self.report.problems += (f"{it[:200]}: the folders have no package of it" for it in lacking)
 
-    async def _some_files(self, listed: Found, only: set[Target], paths: Sequence[Path]) -> None:
+    async def _some_files(
+        self,
+        listed: Found,
+        only: set[Target],
+        places: Mapping[Target, Place | KeelError],
+        later: list[Path],
+        paths: Sequence[Path],
+    ) -> None:
+        """Adds those to `later` whose project has no place yet, and needs one."""
         packages: list[tuple[Path, InspectedArchive, Path | bytes]] = []
 
         async def take(path: Path, made: _Made | KeelError) -> None:
@@ -158,25 +223,37 @@ class Importer:
                     )
                 if kind.is_misfiled(path, listed.files[path], file):
                     raise KeelError(f"it lies in {path.parent}, but is {file.release} by its POM")
-                packages.extend([(path, *it) for it in made])
+                if file.whole not in places and await self._names.needs_all_files(file.whole):
+                    self._undecided[file.whole] |= {
+                        Target.of(it.entry): it.entry.digest for it, _ in made
+                    }
+                    later.append(path)
+                    return
+                date = date_of(path, file)
+                packages.extend([(path, _dated(it, date), content) for it, content in made])
 
         async def send(at: int) -> None:
             path, package, content = packages[at]
             async with self._attempt(path.name):
                 file = targets[at]
-                if not await self._names.takes(file.release, versions[file.whole]):
-                    return self._skip(package.entry)
+                if isinstance(place := places.get(file.whole, Place()), KeelError):
+                    raise place
+                if (
+                    file in place.copies
+                    and package.entry.digest == self._undecided[file.whole][file]
+                ):
+                    return self._leave_to_upstream(package.entry.size)
                 same = there[at] and package.entry.blob not in lost
                 # An upstream's file is for the authority to refuse: its name would stay public.
                 if same and (there[at][0].is_own or await self._is_internal(file.whole)):
-                    return self._skip(there[at][0])
-                return await self._publish(package, content)
+                    return await self._keep(there[at][0], package.entry.published)
+                return await self._publish(package, content, place)
 
         read = await self._read(paths)
-        for path in paths:
-            await take(path, read[path])
+        await each(paths, lambda it: take(it, read[it]), len(paths))
+        order = {path: at for at, path in enumerate(paths)}
+        packages.sort(key=lambda it: order[it[0]])
         targets = [Target.of(package.entry) for _, package, _ in packages]
-        versions = versions_by_project(package.entry for _, package, _ in packages)
         found = await self._client.lookup(targets, from_upstream=False) if targets else []
         there = [
             [it for it in leaves if type(it) is Entry and _same(it, package.entry)]
@@ -219,10 +296,14 @@ class Importer:
         await each(names or await _names(registry), one, PROJECTS_AT_ONCE)
 
     async def _project(self, registry: Registry, project: Target, page: IndexPage) -> None:
-        named = {it.version for it in page.files}
-        taken = {it for it in named if await self._names.takes(replace(project, version=it), named)}
-        if project in self._names.beside:  # upstream has the other versions, and the tags
-            page = IndexPage([it for it in page.files if it.version in taken])
+        files = {Target.of(it.seen): it for it in page.files}
+        place = await self._names.place(project, files, lambda it: registry.digest(files[it]))
+        if place.is_beside:  # upstream has the tags
+            for file in place.copies:
+                self._leave_to_upstream(files[file].size)
+            copies = {name for it in place.copies for name in (it.filename, it.version)}
+            kept = [it for file, it in files.items() if file not in place.copies]
+            page = IndexPage(kept, named=page.named - copies)
         (found,) = await self._client.lookup([project], from_upstream=False)
         if is_restricted(found):  # it could not tell which tags and notices it would replace
             raise Refused([restricted(project)])
@@ -254,7 +335,7 @@ class Importer:
                 more: list[AnyOp] = [Tag(*names, *it) for it in moved.items()]
                 if version not in said and (text := notice_of(offered[version])) is not None:
                     more.append(Notice(*names, version, text))
-                await self._publish(package, path, more)
+                await self._publish(package, path, place, more)
                 ours.update(moved)
 
         async def one(remote: Remote) -> None:
@@ -262,9 +343,12 @@ class Importer:
                 if remote.notice is not None and notice_of(offered[remote.version]) is None:
                     raise KeelError("it is yanked, and keel can only yank a whole release")
                 old = there.get(remote.filename)
+                remote = remote._replace(
+                    published=remote.published or await registry.modified(remote)
+                )
                 if old and old.blob in lost:
                     async with registry.file(remote) as (package, path):
-                        await self._publish(package, path)  # its tags and notice are not lost
+                        await self._publish(package, path, place)  # it has its tags and notice
                     old = None
                 elif not (old and _matches(remote, old, stated.get(old.filename, {}))):
                     async with registry.file(remote) as (package, path):
@@ -273,9 +357,7 @@ class Importer:
                             fresh.add(remote.version)
                             old = None
                 if old:
-                    if 0 < remote.published < old.published and old.state is not State.REVOKED:
-                        await self._saver.save([Publish(old, dated=remote.published)])
-                    self._skip(old)
+                    await self._keep(old, remote.published)
                 versions.add(remote.version)
 
         await each(page.files, one, FILES_AT_ONCE)
@@ -320,6 +402,11 @@ class Importer:
             name: usable_hashes(integrity_hashes(it.integrity) | {"sha1": it.shasum})
             for name, it in read.items()
         }
+
+
+def _dated(package: InspectedArchive, date: int) -> InspectedArchive:
+    """Pruning knows an imported file by `inspected`, which a registry's has already."""
+    return package._replace(entry=replace(package.entry, published=date, inspected=True))
 
 
 def _files_from_each(paths: Sequence[str]) -> list[_Made | KeelError]:
@@ -385,6 +472,7 @@ async def run_import(
         stack.callback(asyncio.create_task(saver.run()).cancel)
         stack.callback(asyncio.create_task(collect_by_the_clock()).cancel)
         await client.refresh(current=True)
+        await client.upstream.learn(WITH_BUILDS)
         await importer.files(found, () if source else names)
         if source:
             name, base = source

@@ -13,12 +13,14 @@ from keelmirror.ecosystems.upstream import MALFORMED
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.intake.images import ImageAdmitter
 from keelmirror.intake.notary import Notary
+from keelmirror.intake.public_files import PublicFiles
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.replaceable import replaceable
 from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.web import Absent, NotFound, Trouble
 from keelmirror.node.server import read_message, reply
 from keelmirror.wire.queries import (
+    ASKED_DIGESTS,
     ASKED_RELEASES,
     KNOWN_RELEASES,
     MAX_PRESENT,
@@ -32,7 +34,7 @@ from keelmirror.wire.queries import (
 
 AT_ONCE = 16  # half the connections for pages, so that audits cannot hold up listings
 MAX_WAITING = 500
-MAX_PROJECTS = 100  # whose releases one query asks for
+MAX_PROJECTS = 100  # or files, of which one query asks
 
 
 class QueryServer:
@@ -41,6 +43,7 @@ class QueryServer:
     ) -> None:
         self._reconciler = reconciler
         self._registries, self._images, self._notary = registries, images, notary
+        self._public = PublicFiles(registries)
         self._turns, self._waiting = asyncio.Semaphore(AT_ONCE), 0
 
     async def serve(self, request: web.Request) -> web.Response:
@@ -73,6 +76,8 @@ class QueryServer:
         if query.kind == PRESENT:
             present = await replaceable(self._reconciler, self._registries, subjects[:MAX_PRESENT])
             return msgspec.json.encode([*map(str, present)])
+        if query.kind == ASKED_DIGESTS:
+            return msgspec.json.encode(await self._public.digests(subjects[:MAX_PROJECTS]))
         if query.kind in (KNOWN_RELEASES, ASKED_RELEASES):
             ask = query.kind == ASKED_RELEASES
             asking = (

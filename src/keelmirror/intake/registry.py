@@ -169,6 +169,22 @@ class Registry:
         async with self._download(remote) as (path, encoding):
             yield await self._workers.run(examine, remote, path, encoding), path
 
+    async def digest(self, remote: Remote) -> bytes:
+        """Its SHA-256, which takes a download if the registry states none."""
+        if stated := remote.seen.digest:
+            return stated
+        async with self.file(remote) as (found, _):
+            return found.entry.digest
+
+    async def modified(self, remote: Remote) -> int:
+        """Its Last-Modified, or 0. Raises Silent."""
+        try:
+            return (await self.web.status(await self._url_of(remote), source=self.base)).modified
+        except Silent:
+            raise
+        except (Absent, Trouble):
+            return 0
+
     async def blob(self, remote: Remote) -> Blob:
         """What it sends for a file, whatever that is."""
         async with self._download(remote) as (path, _):

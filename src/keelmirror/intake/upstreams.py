@@ -149,11 +149,16 @@ class Registries:
         found = self.named(project.ecosystem, leaf.source if leaf else "")
         return found.registry if found and not self.is_private(project) else None
 
+    def public_source(self, project: Target) -> Followed | None:
+        """The default upstream, unless the operator has said that the name is not its."""
+        is_others = self._reconciler.is_reserved(project) or self.owners(project)
+        return None if is_others else self.named(project.ecosystem, "")
+
     async def public_releases(self, project: Target, *, ask: bool) -> list[str]:
         """The default upstream's versions of a name that may be private. Raises Trouble."""
-        default, leaf = self.named(project.ecosystem, ""), self._reconciler.project(project)
-        if not default or self._reconciler.is_reserved(project) or self.owners(project):
+        if not (default := self.public_source(project)):
             return []
+        leaf = self._reconciler.project(project)
         has_supplied = (
             leaf and leaf.upstream and not leaf.source and self._reconciler.has_files(project)
         )

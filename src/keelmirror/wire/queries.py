@@ -13,6 +13,9 @@ QUERY = "/v1/query"  # UpstreamQuery; UpstreamReply. A mirror passes it to intak
 # Kinds of every ecosystem. JSON: the versions of those projects that the default upstream has.
 KNOWN_RELEASES = "known releases"  # it is asked only for names that it lists, or has supplied
 ASKED_RELEASES = "asked releases"  # it is asked for any that is not reserved
+# JSON: the SHA-256 of the default upstream's files of these names, in hex. It is empty for one that
+# upstream lacks, and null for one that is still being downloaded.
+ASKED_DIGESTS = "asked digests"
 UNPACKED = "unpacked"  # of images: a stopped layer's unpacked digest, or empty until it is known
 PRESENT = "present"  # JSON: those admitted copies whose bytes their upstreams still have
 QUERY_SECONDS = 15.0  # for intake

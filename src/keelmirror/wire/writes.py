@@ -79,6 +79,7 @@ class GiveBack(Op, frozen=True):
     new_feature = "`keel give-back`"
     ecosystem: str
     project: str
+    copies: tuple[Digest, ...] = ()  # of those that upstream has too, which become upstream's
 
 
 Parts = Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_PARTS)]

@@ -53,8 +53,7 @@ class AgentPublisher:
         )
         if stated and not stated.names(entry):
             raise Problem(400, f"the archive holds {Target.of(entry).release}, not {stated}")
-        if entry.ecosystem in self._client.upstream.ecosystems:
-            await require_no_clash(self._client, [entry])
+        await require_no_clash(self._client, [entry])
         upload = Upload(entry, self.path, attachments)
         return await self._saved(await self._writer.publish([upload], tag=tag))
 

@@ -182,10 +182,10 @@ class Merge:
                     if (our.upstream, our.source) == (their.upstream, their.source):
                         continue
                     if _was_given_back(their, ours, Overlay(other)):
-                        self._theirs.take([Edit(partial(_give_back, key, our))])
+                        self._theirs.take([Edit(partial(_give_back, key, our, _copies(ours, our)))])
                         continue
                     if _was_given_back(our, Overlay(other), ours):
-                        yield Edit(partial(_give_back, key, their))
+                        yield Edit(partial(_give_back, key, their, _copies(Overlay(other), their)))
                         continue
                     files = (it for _, it in ours.files_of(Target.of(our)) if not it.is_own)
                     in_use = any(entry.is_stored or entry.deletion for entry in files)
@@ -542,12 +542,18 @@ def _has_decided(view: View, did: Unshared, key: bytes, entry: Entry) -> bool:
 def _was_given_back(project: Project, later: Overlay, earlier: Overlay) -> bool:
     """Whether a file of an internal project stands beside upstream's in the other history."""
     files = () if project.upstream else later.files_of(Target.of(project))
-    return any(it.is_own and (same := earlier.find(at, it)) and not same.is_own for at, it in files)
+    given = ((at, it) for at, it in files if it.is_own or it.origin == own_builds.GIVEN_BACK)
+    return any((same := earlier.find(at, it)) and same.origin != it.origin for at, it in given)
 
 
-def _give_back(key: bytes, winner: Project, plan: Overlay) -> None:
+def _copies(plan: Overlay, given_back: Project) -> set[bytes]:
+    """The digests of the files that it has as upstream's."""
+    return {it.digest for _, it in plan.files_of(Target.of(given_back)) if not it.is_own}
+
+
+def _give_back(key: bytes, winner: Project, copies: set[bytes], plan: Overlay) -> None:
     if (loser := plan.find(key, winner)) and not loser.upstream:
-        own_builds.as_upstreams(plan, key, loser, winner.source)
+        own_builds.as_upstreams(plan, key, loser, winner.source, copies)
 
 
 def _give_up(key: bytes, winner: Project, merged: Merged, plan: Overlay) -> None:

@@ -113,7 +113,7 @@ class DeltaPlan(Overlay):
         elif isinstance(step, NoticeStep):
             publishing.notice(self, step)
         elif isinstance(step, GiveBackStep):
-            own_builds.give_back(self, step.target)
+            own_builds.give_back(self, step.target, step.copies)
         elif isinstance(step, PolicyStep):
             policy_changes.take(self, step)
         elif isinstance(step, Rotate):

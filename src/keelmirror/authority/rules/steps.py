@@ -128,6 +128,7 @@ class NoticeStep(NamedTuple):
 
 class GiveBackStep(NamedTuple):
     target: Target
+    copies: frozenset[bytes]
 
 
 class Rotate(NamedTuple):
@@ -258,7 +259,7 @@ def step_of(op: AnyOp, grant: Grant, ops: Sequence[AnyOp]) -> Step:
             require_name(grant, target)
             if op.ecosystem not in WITH_BUILDS:
                 raise KeelError(f"only a name of {', '.join(WITH_BUILDS)} can be given back")
-            return GiveBackStep(target)
+            return GiveBackStep(target, frozenset(op.copies))
         if isinstance(op, writes.IntakeOp):
             return _from_upstream(op, grant)
         if isinstance(op, writes.Reveal):

@@ -1,11 +1,13 @@
 """Finding out, before a publish, whether it would take a public project's name from its upstream.
 
 A stranger may have a private project's name too. So only a version that looks like a build of
-another release makes a clash.
+another release makes a clash, and a file is upstream's only if it has upstream's bytes.
 """
 
+import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from enum import Enum, auto
 from typing import NamedTuple
 
 import msgspec
@@ -14,11 +16,12 @@ from keelmirror.client.client import Client
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.builds import WITH_BUILDS, is_build
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Refused, Rejected
+from keelmirror.errors import Cause, Refusal, Refused, Rejected
 from keelmirror.verify.leaves import Entry, Project
-from keelmirror.wire.queries import ASKED_RELEASES, KNOWN_RELEASES, UpstreamQuery
+from keelmirror.wire.queries import ASKED_DIGESTS, ASKED_RELEASES, KNOWN_RELEASES, UpstreamQuery
 
 AT_ONCE = 50  # projects in one query, whose pages intake may have to read
+DOWNLOAD_SECONDS = 600  # for files of which upstream states no SHA-256
 
 
 class Standing(NamedTuple):
@@ -60,48 +63,128 @@ async def public_releases(
     return found
 
 
-def are_builds(project: Target, versions: Collection[str], public: Iterable[str]) -> bool:
-    """Whether some of these are not upstream's, and all of those look like builds."""
-    release_id = ecosystem(project.ecosystem).release_id
-    theirs = set(map(release_id, public))
-    own = [it for it in versions if "+" in it or release_id(it) not in theirs]
-    own = [it for it in own if it not in public]
-    return bool(own) and all(is_build(project.ecosystem, it) for it in own)
+async def public_digests(client: Client, files: Sequence[Target]) -> dict[Target, bytes]:
+    """Of those of a public project's file names that upstream has. Raises Refused."""
+    found = dict[Target, bytes]()
+    for at in range(0, len(files), AT_ONCE):
+        left = {str(it): it for it in files[at : at + AT_ONCE]}
+        end = time.monotonic() + DOWNLOAD_SECONDS
+        while left:
+            query = UpstreamQuery(files[0].ecosystem, ASKED_DIGESTS, [*left])
+            answer = await client.queries.ask(query) or b"{}"
+            said = msgspec.json.decode(answer, type=dict[str, str | None])
+            found |= {
+                it: bytes.fromhex(text) for name, it in left.items() if (text := said.get(name))
+            }
+            left = {name: it for name, it in left.items() if said.get(name, "") is None}
+            if left and time.monotonic() > end:
+                why, name = "upstream does not send it in time", next(iter(left))
+                raise Refused([Refusal(name, Cause.UNAVAILABLE, "unavailable", why, "try again")])
+    return found
+
+
+def among_public(files: Iterable[Target], public: Iterable[str]) -> list[Target]:
+    """Those of a project's files whose version upstream has too."""
+    if not (files := list(files)):
+        return []
+    release_id, public = ecosystem(files[0].ecosystem).release_id, set(public)
+    theirs, versions = set(map(release_id, public)), {it.version or "" for it in files}
+    same = {it for it in versions if it in public or ("+" not in it and release_id(it) in theirs)}
+    return [it for it in files if it.version in same]
+
+
+class Kinship(Enum):
+    """What some files are to upstream's project of their name."""
+
+    BUILDS = auto()  # the company's builds of it
+    OTHER = auto()  # another project, or nothing but copies
+    UNCLEAR = auto()  # builds, and files that upstream lacks under versions that it has
+
+
+class Comparison(NamedTuple):
+    kinship: Kinship
+    copies: set[Target]  # that have the bytes of upstream's file of their name
+
+
+async def compare(
+    client: Client,
+    versions: Collection[str],
+    shared: Mapping[Target, bytes],
+    project: Target,
+    *,
+    is_beside: bool = False,
+) -> Comparison:
+    """`shared` has the digests of the files whose versions are public too. Raises Refused.
+
+    A project that `is_beside` has builds in upstream's already.
+    """
+    theirs = await public_digests(client, [*shared])
+    copies = {it for it in theirs if theirs[it] == shared[it]}
+    others = shared.keys() - copies
+    own = {*versions} - {it.version for it in shared}
+    unclear = {it for it in others if not is_build(project.ecosystem, it.version or "")}
+    if is_beside:
+        kinship = Kinship.BUILDS
+    elif not ((own or others - unclear) and are_builds(project, own)):
+        kinship = Kinship.OTHER
+    elif copies or not unclear:
+        kinship = Kinship.BUILDS
+    else:
+        kinship = Kinship.UNCLEAR if unclear.isdisjoint(theirs) else Kinship.OTHER
+    return Comparison(kinship, copies)
+
+
+def are_builds(project: Target, versions: Iterable[str]) -> bool:
+    return all(is_build(project.ecosystem, it) for it in versions)
 
 
 def clash(project: Target) -> str:
     return (
         f"upstream has {project}, and taking that name would end its public releases here."
-        " For your own build of it, add --beside-upstream to `keel publish` or `keel import`."
+        " For your own build of it, use `keel publish --beside-upstream`, or that option of"
+        " `keel import`."
         " If the name is yours, use `keel publish --claim`, or reserve it"
     )
 
 
-def versions_by_project(entries: Iterable[Entry]) -> dict[Target, set[str]]:
-    versions = defaultdict[Target, set[str]](set)
+def by_project(entries: Iterable[Entry]) -> dict[Target, dict[Target, bytes]]:
+    """Their digests."""
+    projects = defaultdict[Target, dict[Target, bytes]](dict)
     for entry in entries:
-        versions[Target.of(entry).whole].add(entry.version)
-    return versions
+        file = Target.of(entry)
+        projects[file.whole][file] = entry.digest
+    return projects
 
 
-def may_clash(entries: Iterable[Entry]) -> dict[Target, set[str]]:
-    """The projects of a publish whose versions all look like builds."""
-    projects = versions_by_project(entries).items()
-    return {it: own for it, own in projects if all(is_build(it.ecosystem, v) for v in own)}
+def versions_of(files: Iterable[Target]) -> set[str]:
+    return {it.version or "" for it in files}
+
+
+def has_builds(files: Iterable[Target]) -> bool:
+    return any(is_build(it.ecosystem, it.version or "") for it in files)
 
 
 async def require_no_clash(client: Client, entries: Iterable[Entry]) -> None:
     """Raises Rejected, or Refused if that cannot be told."""
-    if not (versions := may_clash(entries)):
+    if not (projects := {it: own for it, own in by_project(entries).items() if has_builds(own)}):
         return
-    projects = list(versions)
-    found = zip(projects, await standings(client, projects), strict=True)
+    found = zip(projects, await standings(client, [*projects]), strict=True)
     new = [it for it, standing in found if not (standing.is_internal or standing.own_versions)]
+    clashes, public = [], {}
     try:
         public = await public_releases(client, new, ask=False)
+        for project, releases in public.items():
+            files = projects[project]
+            shared = {it: files[it] for it in among_public(files, releases)}
+            kinship, _ = await compare(client, versions_of(files), shared, project)
+            clashes += [project] * (kinship is not Kinship.OTHER)
     except Refused as error:
+        if not (
+            doubted := [*public] or [it for it in new if are_builds(it, versions_of(projects[it]))]
+        ):
+            return
         step = "try again, or give `keel publish --claim` if the name is yours"
-        names = ", ".join(map(str, new[:3]))
+        names = ", ".join(map(str, doubted[:3]))
         raise Refused(it._replace(package=names, next_step=step) for it in error.refusals) from None
-    if clashes := [it for it in public if are_builds(it, versions[it], public[it])]:
+    if clashes:
         raise Rejected("\n".join([*map(clash, clashes[:10]), "nothing was published"]))
