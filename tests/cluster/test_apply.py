@@ -9,9 +9,10 @@ import tomli_w
 from hypothesis import given
 from hypothesis import strategies as st
 
-from keelmirror.cluster.applying import merged_intake
+from keelmirror.cluster.applying import merged_intake, plan
 from keelmirror.cluster.ports import free_ports
-from keelmirror.config import IntakeConfig
+from keelmirror.cluster.store_changes import NEW_STORES
+from keelmirror.config import IntakeConfig, StoreConfig
 from tests.support.cluster import KEEL, clean_environment, eventually
 from tests.support.operating import admin, installing
 from tests.support.upstream import advisory, running_upstream
@@ -136,6 +137,82 @@ def test_an_interrupted_change_is_finished_and_the_admins_changes_stay(site):
     del site.nodes["extra"]
     site.apply()
     assert cluster.names("mirror") == ["m1"]
+
+
+def test_what_was_written_into_an_intake_nodes_file_outlasts_that_node(site):
+    def reserved(name):
+        return {*site.cluster.node_config(name).intake.reserved}
+
+    def reserve(name, prefix):
+        own = site.cluster.node_config(name).intake
+        edited = msgspec.structs.replace(own, reserved=(*own.reserved, prefix))
+        site.cluster.configure(name, intake=edited)
+
+    site.start("auth")
+    site.top["intake"] = {"upstreams": {"pypi": "http://127.0.0.1:9"}, "reserved": ["pypi/a"]}
+    site.add("intake", "in1")
+    site.apply()
+    reserve("in1", "pypi/b")
+    del site.nodes["in1"]
+    site.add("intake", "in2")
+    site.apply()
+    assert reserved("in2") == {"pypi/a", "pypi/b"}
+    site.add("intake", "spare")
+    site.apply()
+    assert reserved("spare") == {"pypi/a", "pypi/b"}
+    reserve("in2", "pypi/c")
+    del site.nodes["in2"]
+    assert "Copy the files of spare" in site.apply().stdout
+    assert reserved("spare") == {"pypi/a", "pypi/b", "pypi/c"}
+    del site.nodes["spare"], site.top["intake"]
+    assert "pypi/c" in site.apply().stdout
+
+
+def test_a_mirror_that_the_admin_added_and_removed_stays_removed(site):
+    site.start("auth")
+    site.apply()
+    site.add("mirror", "extra")
+    url = site.nodes["extra"]["url"]
+    admin(site.cluster, "add-mirror", "extra", "--url", url, "--offline", site.vault)
+    admin(site.cluster, "remove-mirror", "extra")
+    for _ in range(2):
+        assert "extra stays removed" in site.apply().stdout
+    extra = site.nodes.pop("extra")
+    site.apply()
+    site.nodes["extra"] = extra
+    assert "add the mirror extra" in site.apply().stdout
+
+
+def test_a_change_that_is_run_again_names_all_its_machines(site):
+    site.add("mirror", "m2")
+    site.nodes["m1"]["workers"] = 2
+    site.apply("--timeout=1", code=1)
+    site.start("auth")
+    said = site.apply().stdout
+    assert "Set up the machines of m2" in said and "Copy the files of m1" in said
+    assert "m2" not in site.apply().stdout
+
+
+def test_only_what_the_file_has_changed_of_the_stores_is_applied(site):
+    def store(name, key="old"):
+        return StoreConfig(name, name, f"https://{name}.invalid", "bucket", key, key)
+
+    def planned(last, present, wanted):
+        deployment = site.cluster.deployment
+        topology = msgspec.structs.replace(deployment.topology, stores=present)
+        deployment.note(file_stores=last, topology=topology)
+        change = plan(deployment, msgspec.structs.replace(topology, stores=wanted))
+        return change.topology.stores, " ".join(change.notes)
+
+    eu, us, ap, sa = map(store, ("eu", "us", "ap", "sa"))
+    rekeyed = store("eu", "new")
+    stores, said = planned((eu, us), (rekeyed, ap), (eu, us))
+    assert stores == (rekeyed, ap) and "correct the file" in said
+    assert planned((eu, us), (eu, ap), (rekeyed, us, sa))[0] == (rekeyed, ap, sa)
+    stores, said = planned((eu, us), (eu, us, ap), (eu, sa))
+    assert stores == (eu, ap, sa) and "remove the store us" in said
+    (site.cluster.folder / NEW_STORES).touch()  # as 0.6.0 leaves a folder
+    assert planned(None, (eu, ap), (eu, us))[0] == (eu, ap)
 
 
 @pytest.mark.option("deploy --dry-run")

@@ -79,22 +79,22 @@ def _apply(wanted: Topology, folder: Path, offline: Path, dry_run: bool, timeout
     before, client_file = (it := Deployment(folder)).topology, it.client_file.read_bytes()
     with operating(folder, offline, timeout) as operator:
         say(*_described(change := applying.plan(operator.deployment, wanted)))
-        applying.apply(operator, change)
+        due = applying.apply(operator, change)
     deployment, steps = operator.deployment, list[str]()
     if deployment.is_local:
-        (cluster := LocalCluster(deployment)).restart_in_turn(it.name for it in change.changed)
-        cluster.up([it.name for it in change.added] + operator.started)
+        (cluster := LocalCluster(deployment)).restart_in_turn(due.changed)
+        cluster.up(due.added + operator.started)
     else:
-        for nodes, step in (
-            (change.added, "Set up the machines of {}, from their folders in {}."),
-            (change.changed, "Copy the files of {} from {}, and restart them one at a time."),
-            (change.removed, "Switch off {}."),
+        for names, step in (
+            (due.added, "Set up the machines of {}, from their folders in {}."),
+            (due.changed, "Copy the files of {} from {}, and restart them one at a time."),
+            (due.removed, "Switch off {}."),
         ):
-            names = ", ".join(it.name for it in nodes)
-            steps += [step.format(names, folder / "nodes")] if nodes else []
+            steps += [step.format(", ".join(names), folder / "nodes")] if names else []
     if deployment.client_file.read_bytes() != client_file:
         steps.append("Give out the new client.toml and public.toml.")
     say(*steps)
+    applying.note_told(deployment)
     _note_unlimited_upstreams(before, deployment.topology)
     note_missing_signers(deployment.topology, "this again with {} in each")
 

@@ -5,16 +5,17 @@ add-mirror`, the stores of `keel admin set-stores`, and intake's settings in a n
 """
 
 from dataclasses import dataclass, field
+from functools import partial, reduce
 from typing import Any, Literal
 
 import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict, astuple, replace
 
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.operations import Operator
-from keelmirror.cluster.store_changes import require_majority
+from keelmirror.cluster.store_changes import Stores, require_majority
 from keelmirror.cluster.topology import Node, Topology
-from keelmirror.config import IntakeConfig, NodeConfig, read_toml
+from keelmirror.config import IntakeConfig, NodeConfig, StoreConfig, read_toml
 from keelmirror.disk import replace_file
 from keelmirror.errors import KeelError
 from keelmirror.trust.tokens import token_id
@@ -22,20 +23,32 @@ from keelmirror.trust.tokens import token_id
 APPLIED = "applied.json"
 
 
+class Steps(msgspec.Struct):
+    """The names of the nodes whose machines the operator has to see to."""
+
+    added: list[str] = []
+    changed: list[str] = []
+    removed: list[str] = []
+
+
 class _Applied(msgspec.Struct):
     format: Literal[1]
     nodes: set[str]  # that the last applied file named
+    withdrawn: set[str] = set()  # the ids of the nodes' tokens that had ended by then
+    untold: Steps = msgspec.field(default_factory=Steps)  # of a command that was interrupted
 
 
 @dataclass
 class Change:
     topology: Topology  # afterwards
     declared: set[str]
+    file_stores: Stores
     added: list[Node] = field(default_factory=list)
     removed: list[Node] = field(default_factory=list)
     changed: list[Node] = field(default_factory=list)  # whose files have to be copied again
     intakes: dict[str, tuple[IntakeConfig, IntakeConfig]] = field(default_factory=dict)  # by node
-    notes: list[str] = field(default_factory=list)  # on what stays, although the file differs
+    first_intakes: dict[str, IntakeConfig] = field(default_factory=dict)  # of the added ones
+    notes: list[str] = field(default_factory=list)  # on the stores, and on what stays
 
 
 def plan(deployment: Deployment, wanted: Topology) -> Change:
@@ -51,28 +64,99 @@ def plan(deployment: Deployment, wanted: Topology) -> Change:
             f"the replicas are fixed: keep {', '.join(names)}"
             "\nnext: to give one a new machine, run `keel admin replace-replica`"
         )
-    change = Change(wanted, {node.name for node in wanted.nodes})
+    change = Change(wanted, {node.name for node in wanted.nodes}, wanted.stores)
     nodes = _nodes(deployment, wanted, change)
     if set(old.of("mirror")) <= set(change.removed):
         raise KeelError(
             "no mirror would be left that the machines know\nnext: keep one until the new ones"
             " serve and the machines have the new client.toml"
         )
-    if old.stores and not wanted.stores:
-        change.notes.append("the object stores stay, although the file names none")
-    stores = wanted.stores or old.stores
+    stores = _stores(deployment, wanted.stores, change.notes)
     change.topology = new = replace(wanted, nodes=tuple(nodes), stores=stores).checked()
-
+    _plan_intakes(deployment, change)
     for node in (it for it in nodes if it not in change.added):
-        if node.role == "intake" and old.intake and new.intake:
-            own = read_toml(deployment.node_file(node.name), NodeConfig).intake or old.intake
-            if (merged := merged_intake(old.intake, own.checked(), new.intake)) != own.checked():
-                change.intakes[node.name] = own.checked(), merged
         has_new_stores = node.role == "authority" and stores != old.stores
         is_same = node == old.node(node.name) and new.program == old.program
         if has_new_stores or node.name in change.intakes or not is_same:
             change.changed.append(node)
     return change
+
+
+def _stores(deployment: Deployment, wanted: Stores, notes: list[str]) -> Stores:
+    """The present ones, with what the file has changed since the last one."""
+    present, last = deployment.topology.stores, deployment.file_stores
+    if present and not wanted:
+        notes.append("the object stores stay, although the file names none")
+        return present
+    base, own, new = ({it.name: it for it in each} for each in (last or (), present, wanted))
+    base = new if last is None else base
+    merged = {name: it for name, it in own.items() if name in new or name not in base}
+    for name, store in new.items():
+        if name in own and name in base and base[name].place == own[name].place:
+            fields = zip(*map(astuple, (base[name], own[name], store)), strict=True)
+            merged[name] = StoreConfig(*(_merged(*it) for it in fields))
+        elif store != base.get(name) and (name not in base or store.place != base[name].place):
+            merged[name] = store
+    before, after = ({it.place: it.name for it in each.values()} for each in (own, merged))
+    notes += (f"add the store {name} at {at}" for at, name in after.items() if at not in before)
+    notes += (f"remove the store {name} at {at}" for at, name in before.items() if at not in after)
+    if names := sorted(it for it in {*merged, *new} if merged.get(it) != new.get(it)):
+        notes.append(
+            f"the stores {', '.join(names)} stay as `keel admin set-stores` left them:"
+            " correct the file"
+        )
+    return tuple(merged.values())
+
+
+def _plan_intakes(deployment: Deployment, change: Change) -> None:
+    """What was written into a node's own file outlasts that node, and a new one gets it too."""
+    base, new = deployment.topology.intake, change.topology
+    if not base:
+        return
+    owns = {
+        node: (read_toml(deployment.node_file(node.name), NodeConfig).intake or base).checked()
+        for node in deployment.topology.of("intake")
+    }
+    leaving = [own for node, own in owns.items() if node in change.removed]
+    if not (new.intake and new.of("intake")):
+        change.notes += (
+            f"{node.name} goes with the settings in its node.toml, such as {it}"
+            for node, own in owns.items()
+            for it in (*own.reserved, *own.feeds, *own.upstreams)
+            if it not in (*base.reserved, *base.feeds, *base.upstreams)
+        )
+        return
+    by_name = {node.name: own for node, own in owns.items()}
+    for node in new.of("intake") if owns else ():
+        own = by_name.get(node.name)
+        first, *others = [own, *leaving] if own else owns.values()
+        joined = reduce(partial(_with_additions, base), others, first)
+        merged = merged_intake(base, joined, new.intake)
+        if not own:
+            change.first_intakes[node.name] = merged
+        elif merged != own:
+            change.intakes[node.name] = own, merged
+
+
+def _with_additions(base: IntakeConfig, own: IntakeConfig, other: IntakeConfig) -> IntakeConfig:
+    """One node's settings, with what another has more than `base`."""
+
+    def added(old: Any, ours: Any, theirs: Any) -> Any:
+        if theirs == old:
+            return ours
+        if isinstance(ours, dict):
+            new = {key: it for key, it in theirs.items() if it != old.get(key)}
+            return ours | {
+                key: added(old.get(key, type(it)()), ours[key], it) if key in ours else it
+                for key, it in new.items()
+            }
+        if isinstance(ours, tuple):
+            return tuple(dict.fromkeys((*ours, *(it for it in theirs if it not in old))))
+        return ours
+
+    fields = zip(*map(astuple, (base, own, other)), strict=True)
+    joined = IntakeConfig(*(added(*it) for it in fields))
+    return replace(joined, min_age=max(own.min_age, other.min_age))
 
 
 def _nodes(deployment: Deployment, wanted: Topology, change: Change) -> list[Node]:
@@ -98,7 +182,7 @@ def _nodes(deployment: Deployment, wanted: Topology, change: Change) -> list[Nod
         else:
             nodes.append(new)
     for new in named.values():
-        if new.name in declared:  # its machine may be a stranger's by now
+        if new.name in declared | _shut_out(deployment):  # its machine may be a stranger's by now
             change.notes.append(
                 f"{new.name} stays removed, as `keel admin` left it: correct the file"
             )
@@ -107,19 +191,36 @@ def _nodes(deployment: Deployment, wanted: Topology, change: Change) -> list[Nod
     return [*nodes, *change.added]
 
 
-def _declared(deployment: Deployment) -> set[str]:
-    """The nodes that the last file named, whether or not they have been removed since."""
+def _applied(deployment: Deployment) -> _Applied:
     record, path = deployment.record, deployment.folder / APPLIED
-    intakes = {node.name for node in record.topology.of("intake")}  # which only a file adds
     try:
-        return msgspec.json.decode(path.read_bytes(), type=_Applied).nodes | intakes
+        return msgspec.json.decode(path.read_bytes(), type=_Applied)
     except msgspec.DecodeError as error:
         raise KeelError(f"{path}: {error}") from None
     except FileNotFoundError:
         sent = {op.name for op in record.sent}
         later = {holder for holder, token in record.tokens.items() if token_id(token) in sent}
         holders = {grant.name for grant in record.grants.values()} - later
-        return {it.removeprefix("node:") for it in holders if it.startswith("node:")} | intakes
+        return _Applied(1, {it.removeprefix("node:") for it in holders if it.startswith("node:")})
+
+
+def _declared(deployment: Deployment) -> set[str]:
+    """The nodes that the last file named, whether or not they have been removed since."""
+    intakes = {node.name for node in deployment.record.topology.of("intake")}  # only a file adds
+    return _applied(deployment).nodes | intakes
+
+
+def _withdrawn(deployment: Deployment) -> dict[str, str]:
+    """The nodes' tokens that have ended: by id, each one's node."""
+    grants = deployment.record.grants.items()
+    ended = ((key, it.name) for key, it in grants if it.name.startswith("node:") and not it.scopes)
+    return {key: name.removeprefix("node:") for key, name in ended}
+
+
+def _shut_out(deployment: Deployment) -> set[str]:
+    """The nodes whose tokens have ended since the last file, which may have been written before."""
+    known = _applied(deployment).withdrawn
+    return {name for key, name in _withdrawn(deployment).items() if key not in known}
 
 
 def merged_intake(base: IntakeConfig, own: IntakeConfig, wanted: IntakeConfig) -> IntakeConfig:
@@ -150,22 +251,51 @@ def _merged(base: Any, own: Any, wanted: Any) -> Any:
     return own if wanted == base else wanted
 
 
-def apply(operator: Operator, change: Change) -> None:
-    """If it is interrupted, planning and applying the same file again finishes it."""
-    deployment, new = operator.deployment, change.topology
+def apply(operator: Operator, change: Change) -> Steps:
+    """If it is interrupted, planning and applying the same file again finishes it.
+
+    Until `note_told`, the steps that it returns are returned again.
+    """
+    deployment, new, last = operator.deployment, change.topology, _applied(operator.deployment)
     operator.require_keys_for(change.added, change.removed)
-    if new.stores != deployment.topology.stores:
-        if not deployment.is_local:
-            require_majority(deployment.client_config(admin=True))
+    has_new_stores = new.stores != deployment.topology.stores
+    if has_new_stores and not deployment.is_local:
+        require_majority(deployment.client_config(admin=True))
+    steps = _steps(last.untold, change)
+    # Before the new nodes' tokens are sent, which would make the others look declared or not.
+    _note(deployment, replace(last, nodes=_declared(deployment), untold=steps))
+    if has_new_stores:
+        if (known := deployment.file_stores) is not None:
+            deployment.note(file_stores=known)
         deployment.store_stores(new.stores)
+    deployment.note(file_stores=change.file_stores, first_intakes=change.first_intakes)
     intakes = {name: after for name, (_, after) in change.intakes.items()}
     deployment.reconfigure(new, intakes)
-    # Before the new nodes' tokens are sent, which would make the others look declared or not.
-    _note_declared(deployment, _declared(deployment))
     if change.added or change.removed:
         operator.change_members(change.added, change.removed, new.intake)
-    _note_declared(deployment, change.declared)
+    deployment.note(first_intakes={})
+    _note(deployment, _Applied(1, change.declared, {*_withdrawn(deployment)}, steps))
+    return steps
 
 
-def _note_declared(deployment: Deployment, names: set[str]) -> None:
-    replace_file(deployment.folder / APPLIED, msgspec.json.encode(_Applied(1, names)))
+def _steps(earlier: Steps, change: Change) -> Steps:
+    members = {it.name for it in change.topology.nodes}
+
+    def names(before: list[str], nodes: list[Node], are_members: bool) -> list[str]:
+        both = dict.fromkeys((*before, *(it.name for it in nodes)))
+        return [it for it in both if (it in members) == are_members]
+
+    return Steps(
+        names(earlier.added, change.added, True),
+        names(earlier.changed, change.changed, True),
+        names(earlier.removed, change.removed, False),
+    )
+
+
+def note_told(deployment: Deployment) -> None:
+    with deployment.changing():
+        _note(deployment, replace(_applied(deployment), untold=Steps()))
+
+
+def _note(deployment: Deployment, applied: _Applied) -> None:
+    replace_file(deployment.folder / APPLIED, msgspec.json.encode(applied))

@@ -20,7 +20,7 @@ import msgspec
 import tomli_w
 
 from keelmirror.cluster.keyfiles import new_key
-from keelmirror.cluster.store_changes import check_change
+from keelmirror.cluster.store_changes import NEW_STORES, check_change
 from keelmirror.cluster.topology import Node, Topology
 from keelmirror.cluster.units import STATE, unit
 from keelmirror.config import (
@@ -69,6 +69,10 @@ class DeploymentRecord(msgspec.Struct, kw_only=True):
     next_keys: dict[str, str] = {}  # made for a node, and not yet in a root
     moves: Moves = {}
     webhooks: dict[str, Webhook] = {}
+    first_intakes: dict[
+        str, IntakeConfig
+    ] = {}  # by node: what it starts with, if not the topology's
+    file_stores: tuple[StoreConfig, ...] | None = None  # as the last topology file had them
     sent: list[Set] = []  # the settings that the authority has confirmed
     unsent: list[Set] = []  # the part of this record that the authority may still lack
     before: "DeploymentRecord | None" = None  # while there is such a part: the record without it
@@ -202,7 +206,23 @@ class Deployment:
     def set_stores(self, stores: tuple[StoreConfig, ...], give_up_files: bool = False) -> list[str]:
         """Change the object stores. Returns the replicas that have to start again for it."""
         with self.changing():
+            if (known := self.file_stores) is not None:
+                self.note(file_stores=known)
             return self.store_stores(stores, give_up_files)
+
+    @property
+    def file_stores(self) -> tuple[StoreConfig, ...] | None:
+        """None if 0.6.0 has added one, which did not note whether a topology file named it."""
+        if self.record.file_stores is None and not (self.folder / NEW_STORES).exists():
+            return self.topology.stores
+        return self.record.file_stores
+
+    def note(self, **fields: object) -> None:
+        """Whether or not a change that is under way is dropped later."""
+        for record in (self.record, self.confirmed):
+            for name, value in fields.items():
+                setattr(record, name, value)
+        self.store()
 
     def store_stores(
         self, stores: tuple[StoreConfig, ...], give_up_files: bool = False
@@ -298,6 +318,7 @@ class Deployment:
 
     def _node_config(self, node: Node) -> NodeConfig:
         record, topology = self.confirmed, self.topology
+        intake = record.first_intakes.get(node.name, topology.intake)
         config = NodeConfig(
             format=1,
             name=node.name,
@@ -322,7 +343,7 @@ class Deployment:
             certificate="tls.pem" if node.tls else "",
             keys="keys" if node.role in ("authority", "signer") else "",
             workers=node.workers,
-            intake=topology.intake if node.role == "intake" else None,
+            intake=intake if node.role == "intake" else None,
             stores=topology.stores if node.role == "authority" else (),
         )
         return msgspec.structs.replace(config, cache_bytes=node.cache_bytes or config.cache_bytes)
@@ -425,6 +446,7 @@ def _generate(folder: Path, topology: Topology, offline: Path) -> None:
         ca=certificates.public_part(ca) if topology.tls else "",
         replica_keys=replicas,
         signer_keys=signers,
+        file_stores=topology.stores,
     )
     record.issue("client", "client")
     record.issue("admin", "admin")
