@@ -69,6 +69,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [advisories-on-snapshots](advisories-on-snapshots.md): An advisory that names a Maven snapshot.
 - [reading-vendors-tables](reading-vendors-tables.md): Reading a vendor's table of targets.
 - [policy](policy.md): The policy's objections are holds.
+- [what-pruning-may-take](what-pruning-may-take.md): Pruning takes only what is shown to be superseded or replaceable.
 - [deleting](deleting.md): Deleting is a mark on an entry, and the bytes are freed later.
 
 ## Storage

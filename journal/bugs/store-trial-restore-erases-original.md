@@ -8,5 +8,5 @@
   this cluster, or that does not answer. `--take-over-stores` is the operator's word that the original is gone.
 - **Not chosen:** Letting the copy run without erasing would leave revoked bytes in the stores after every real restore at new
   addresses. A lease in the bucket fails as the old check did: a paused cluster does not renew it.
-- **Limit:** A copy with the original's addresses, in a network of its own that reaches the same stores, looks like a real restore.
+- **Limit:** A copy with the original's addresses, in a network of its own that reaches the same stores, looks like a real restore. So a later fix has every restored cluster wait for `keel admin take-over` before it erases there.
 - **Test:** tests/origin/test_trial_restore.py::test_a_copy_takes_the_stores_of_a_silent_cluster_only_when_told

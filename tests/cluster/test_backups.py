@@ -1,5 +1,6 @@
 """Backups and restores beside damage, revocations and changes of members."""
 
+import shutil
 from contextlib import closing
 from pathlib import Path
 
@@ -335,3 +336,52 @@ def test_an_import_goes_on_past_files_that_its_token_may_not_publish(
     report = cluster.keel("import", "--json", folder, config=config, code=1).json
     assert report["imported"] == 1
     assert ["may not publish" in it for it in report["problems"]] == [True]
+
+
+@pytest.mark.parametrize("where", ["in the folder", "elsewhere"])
+def test_a_token_withdrawn_without_the_folder_stays_so_after_a_restore(
+    make_cluster, backup, tmp_path, where
+):
+    def names():
+        return [it["name"] for it in token(cluster, "list", "--json").json["tokens"]]
+
+    cluster, config = make_cluster(mirrors=1), None
+    token(cluster, "issue", "leaked", "--scope=publish", "--out", tmp_path / "leaked.toml")
+    on_replica(cluster, "backup", backup)
+    if where == "elsewhere":
+        config = shutil.copy(cluster.deployment.admin_file, tmp_path / "copy.toml")
+    (empty := tmp_path / "laptop").mkdir()
+    laptop = {"config": config or cluster.deployment.admin_file, "home": "laptop", "cwd": empty}
+    cluster.keel("token", "withdraw", "leaked", "--yes", **laptop)
+    cluster.wipe(A, M)
+    on_replica(cluster, "restore", backup, "--without", M)
+    cluster.up()
+    assert "leaked" in names()
+    if where == "elsewhere":
+        assert "leaked" in cluster.keel("admin", "resend", **laptop).stdout
+    admin(cluster, "resend")
+    assert "leaked" not in names()
+
+
+def test_a_replaced_replicas_disk_gives_back_what_a_restore_lost(make_cluster, backup):
+    cluster, later = make_cluster(authorities=3, mirrors=1), upload("later")
+    _, second, away = names = cluster.names("authority")
+    on_replica(cluster, "backup", backup)
+    version = publish(cluster, [later]).version
+    eventually(lambda: status(cluster, away).get("whole", 0) >= version)
+    healthy(cluster, M, version)
+    cluster.stop(away)
+    cluster.wipe(A, second)
+    on_replica(cluster, "restore", backup, "--without", second, "--without", away)
+    cluster.start(A, second, wait=False)
+    eventually(lambda: not cluster.keel("vouch", A, second, code=None).returncode, 120)
+    eventually(lambda: all(status(cluster, it).get("shortfall") for it in names[:2]), 120)
+    words = "replace-replica", away, "--timeout", "120"
+    assert "Keep the old disk" in eventually(lambda: admin(cluster, *words, code=None).stdout, 120)
+
+    cluster.stop(away)
+    shutil.rmtree(data := cluster.data(away))
+    next(data.parent.glob(f"{data.name}.before-root-*")).rename(data)
+    cluster.start(away, wait=False)
+    words = "fetch", "pkg:pypi/later@1.0", "--to", "out"
+    eventually(lambda: not cluster.keel(*words, code=None).returncode, 120)

@@ -19,8 +19,10 @@ def is_deleted(cluster, target, **options):
     return "deleted" in fetch(cluster, target, code=5, **options).stderr
 
 
-def keep_deleted(cluster, seconds):
-    cluster.keel("admin", "keep-deleted", seconds, "--dir", cluster.folder)
+def keep_deleted(cluster, seconds, *words, **options):
+    return cluster.keel(
+        "admin", "keep-deleted", seconds, "--dir", cluster.folder, *words, **options
+    )
 
 
 @contextmanager

@@ -1,6 +1,7 @@
 """Deleting and freeing under kills, beside publishes of the same bytes, and across restores."""
 
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from threading import Event
@@ -15,6 +16,7 @@ from tests.support.cluster import eventually
 from tests.support.origin import arrives, buckets_on, leaves, offloaded, settled, stores_file
 from tests.support.packages import wheel
 from tests.support.seaweed import seaweeds
+from tests.support.terminal import answering_late
 
 
 def is_all_freed(cluster):
@@ -114,6 +116,67 @@ def test_a_restore_takes_freed_bytes_for_no_loss_and_kept_ones_along(cluster, tm
     delete(cluster, "--undo", "pkg:pypi/kept@1.0")
     fetch(cluster, "pkg:pypi/kept@1.0")
     assert not cluster.status()["warnings"]
+
+
+def test_nothing_is_freed_while_a_node_that_may_know_of_an_undo_is_away(cluster, tmp_path):
+    config, late = ("--config", cluster.deployment.node_file("authority-0")), "mirror-1"
+    publish(cluster, [wanted := upload("wanted"), unwanted := upload("unwanted")])
+    delete(cluster, "pkg:pypi/wanted@1.0", "pkg:pypi/unwanted@1.0")
+    cluster.keel("backup", backup := tmp_path / "backup", *config)
+    healthy(cluster, late, delete(cluster, "--undo", "pkg:pypi/wanted@1.0")["version"])
+    cluster.stop(late)
+    cluster.wipe(*(others := [it for it in cluster.names() if it != late]))
+    cluster.keel("restore", backup, *config, *(f"--without={it}" for it in cluster.names("mirror")))
+    cluster.start(*others)
+    keep_deleted(cluster, 0, "--timeout=3", code=1)
+    eventually(lambda: f"freed until {late} is back" in str(cluster.status()["warnings"]))
+    assert has_bytes(cluster, "authority-0", unwanted)
+
+    cluster.start(late)
+    eventually(lambda: is_all_freed(cluster), 120)
+    assert has_bytes(cluster, "authority-0", wanted)
+    fetch(cluster, "pkg:pypi/wanted@1.0")
+
+
+def test_the_keeping_time_starts_again_at_a_restore(cluster, tmp_path):
+    config = "--config", cluster.deployment.node_file("authority-0")
+    publish(cluster, [item := upload("wanted")])
+    delete(cluster, "pkg:pypi/wanted@1.0")
+    time.sleep(20)
+    cluster.keel("backup", backup := tmp_path / "backup", *config)
+    cluster.wipe("authority-0")
+    began = time.monotonic()
+    cluster.keel("restore", backup, *config)
+    cluster.up()
+    keep_deleted(cluster, 20)
+    assert has_bytes(cluster, "authority-0", item) or time.monotonic() - began > 19
+    eventually(lambda: is_all_freed(cluster))
+
+
+def test_the_steps_for_a_full_disk_free_the_bytes(cluster):
+    for name in "abc":
+        publish(cluster, [upload(name)])
+        delete(cluster, f"pkg:pypi/{name}@1.0")
+        keep_deleted(cluster, 0)
+        keep_deleted(cluster, 3600)
+        assert is_all_freed(cluster)
+
+
+def test_a_keeping_time_that_could_not_be_set_is_not_set_later(cluster):
+    publish(cluster, [upload("a")])
+    cluster.stop("authority-0")
+    keep_deleted(cluster, 0, "--timeout=1", code=1)
+    cluster.start("authority-0")
+    assert "No change" in cluster.keel("admin", "resume", "--dir", cluster.folder).stdout
+    assert "after 7 days" in cluster.keel("delete", "pkg:pypi/a@1.0", "--yes").stdout
+
+
+def test_an_undo_does_not_claim_what_was_freed_at_its_prompt(cluster):
+    publish(cluster, [upload("a")])
+    delete(cluster, target := "pkg:pypi/a@1.0")
+    op = Delete(target, 1, 0, undo=True)
+    assert answering_late(cluster, ["delete", "--undo", target], lambda: keep_deleted(cluster, 0))
+    assert write(cluster, op).overtaken == [0]
 
 
 def test_the_stores_keep_deleted_bytes_until_they_are_freed(make_cluster, tmp_path):

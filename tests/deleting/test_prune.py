@@ -5,14 +5,24 @@ import time
 import pytest
 
 from keelmirror.wire.writes import Publish, Tag
-from tests.deleting.commands import delete, fetch, freeing_at_once, is_deleted, prune, token
+from tests.deleting.commands import (
+    delete,
+    fetch,
+    freeing_at_once,
+    is_deleted,
+    keep_deleted,
+    prune,
+    token,
+)
 from tests.support.agent import RunningAgent
 from tests.support.authority import publish, upload, write
 from tests.support.cluster import eventually
 from tests.support.images import Repository, docker_registry, image, index, layer
-from tests.support.packages import npm_tarball
-from tests.support.registry_gateway import issue_token
+from tests.support.packages import npm_tarball, wheel
+from tests.support.registry_gateway import issue_token, running_gateway
+from tests.support.reports import await_places, places
 from tests.support.terminal import answering_late
+from tests.support.upstream import Said
 
 
 def versions(result, field="deleted"):
@@ -27,16 +37,155 @@ def publish_long_ago(cluster, items):
 
 @pytest.mark.option("prune --keep", "prune --yes", "prune --json", "prune --dry-run")
 def test_the_most_recently_published_stay_and_stopped_ones_do_not_count(site):
-    for version in "5", "1", "4", "2", "3":  # several in one second
+    for version in "5", "1", "4", "2", "6", "3":  # several in one second
         publish(site, [upload("team-x", version), upload("teammate", version)])
     site.keel("hold", "pkg:pypi/team-x@3", "--reason", "odd")
     dry = prune(site, "pypi/team-", 2, "--dry-run")
-    assert versions(dry) == ["1", "5"] and dry["dry_run"]
+    assert versions(dry) == ["1", "4", "5"] and dry["dry_run"]
     fetch(site, "pkg:pypi/team-x@5")
-    assert versions(prune(site, "pypi/team-", 2)) == ["1", "5"]
+    assert versions(prune(site, "pypi/team-", 2)) == ["1", "4", "5"]
     assert is_deleted(site, "pkg:pypi/team-x@5")
     assert prune(site, "pypi/team-", 2)["deleted"] == []
-    assert versions(prune(site, "pypi/teammate", 1)) == ["1", "2", "4", "5"]
+    result = prune(site, "pypi/teammate", 1)
+    assert (versions(result), versions(result, "spared")) == (["1", "2", "4", "5"], ["6"])
+
+
+def test_the_parts_of_a_large_publish_are_not_separate_publishes(cluster):
+    names = [f"{major}.{minor}" for major in range(13) for minor in range(400)]
+    publish(cluster, [upload("many", it, size=20) for it in sorted(names)])
+    assert {*names} - {*versions(prune(cluster, "pypi/many", 10, "--dry-run"))} == {*names[-10:]}
+
+
+def test_what_was_shown_is_judged_again_after_the_prompt(site):
+    for version in "123":
+        publish(site, [upload("asked", version)])
+    words = ["prune", "pypi/asked", "--keep=1"]
+    assert answering_late(site, words, lambda: site.revoke("pkg:pypi/asked@3")) == 0
+    assert is_deleted(site, "pkg:pypi/asked@1")
+    fetch(site, "pkg:pypi/asked@2")
+
+
+def test_what_was_just_put_back_is_not_old(site):
+    publish_long_ago(site, items := [upload("back", it) for it in "1234"])
+    words = "pypi/back", 1, "--older-than", 3600
+    assert versions(prune(site, *words)) == [*"123"]
+    publish(site, items[:1])
+    delete(site, "--undo", "pkg:pypi/back@2")
+    result = prune(site, *words)
+    assert (versions(result), versions(result, "spared")) == ([], ["1", "2"])
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+@pytest.mark.parametrize("change", ["rebuilt", "unsent", "other bytes"])
+def test_a_copy_stays_unless_upstream_sends_the_same_bytes(site, upstream, change, when):
+    def spoil():
+        if change == "rebuilt":
+            upstream.add_python(name, files={"new.py": ""}, listed=listed)
+        elif change == "unsent":
+            del upstream.files[path]
+        else:
+            upstream.files[path] = first[::-1]
+
+    name = f"{change.replace(' ', '')}{when}"
+    listed = {"hashes": {}, "size": 0} if change == "rebuilt" else {}
+    path = f"/files/{upstream.add_python(name, listed=listed)['filename']}"
+    first = upstream.files[path]
+    fetch(site, target := f"pkg:pypi/{name}@1.0")
+    if when == "before":
+        spoil()
+    assert prune(site, f"pypi/{name}", 0)["deleted"] == [target] * (when == "after")
+    if when == "after":
+        spoil()
+    with freeing_at_once(site):
+        fetch(site, target, home=name)
+    assert (site.base / "out" / path.rpartition("/")[2]).read_bytes() == first
+
+
+def test_a_pruned_copy_comes_back_for_a_request_that_meets_other_bytes(site, upstream):
+    listed = {"hashes": {}, "size": 0}
+    upstream.add_python("met", listed=listed)
+    fetch(site, target := "pkg:pypi/met@1.0")
+    assert prune(site, "pypi/met", 0)["deleted"] == [target]
+    upstream.add_python("met", files={"new.py": ""}, listed=listed)
+    fetch(site, target, home="met")
+
+
+def test_a_pruned_copy_is_not_freed_while_upstream_does_not_answer(make_cluster, upstream):
+    cluster = make_cluster(mirrors=1, max_age=18, **upstream.options)
+    upstream.add_python("silent")
+    fetch(cluster, target := "pkg:pypi/silent@1.0")
+    assert prune(cluster, "pypi/silent", 0)["deleted"] == [target]
+    upstream.twists["/files/silent.*"] = lambda said: Said(500)
+    keep_deleted(cluster, 0, "--timeout=3", code=1)
+    eventually(lambda: "until their upstream answers" in str(cluster.status()["warnings"]), 200)
+    assert cluster.keel("list", "--json").json["deleted_bytes"]
+    del upstream.twists["/files/silent.*"]
+    eventually(lambda: not cluster.keel("list", "--json").json["deleted_bytes"], 200)
+    assert not cluster.keel("list", "--json").json["projects"]
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_an_image_stays_if_upstream_lacks_any_part_of_it(make_cluster, tmp_path, when):
+    def spoil():
+        for it in (hollow.within[0], thin.within[-1], gone):
+            assert theirs.request("DELETE", it.path).status == 202
+
+    with docker_registry(tmp_path) as registry:
+        cluster = make_cluster(mirrors=1, upstream=f"oci:hub.example={registry.url}")
+        theirs = Repository(registry, "app")
+        ours = Repository(RunningAgent(cluster), "hub.example/app")
+        images = index(image(layer()), image()), image(layer()), index(image(layer())), image()
+        hollow, thin, gone, _ = map(theirs.push, images)
+        for it in images:
+            assert all(ours.served(each) for each in reversed(it.everything))
+        if when == "before":
+            spoil()
+        assert len(prune(cluster, "oci", 0)["deleted"]) == (1 if when == "before" else 4)
+        if when == "after":
+            spoil()
+        keep_deleted(cluster, 0)
+    (listed,) = cluster.keel("list", "--json").json["projects"]
+    stay = {each for it in (hollow, thin, gone) for each in it.everything}
+    assert (listed["versions"], listed["bytes"]) == (3, sum(len(it.data) for it in stay))
+
+
+def test_a_pruned_image_does_not_wait_for_the_minimum_age_again(make_cluster, tmp_path):
+    with docker_registry(tmp_path) as registry:
+        options = {"upstream": f"oci:hub.example={registry.url}", "min_age": 3}
+        cluster = make_cluster(mirrors=1, **options)
+        ours = Repository(RunningAgent(cluster), "hub.example/app")
+        pinned = Repository(registry, "app").push(image())
+        eventually(lambda: ours.served(pinned))
+        assert prune(cluster, "oci", 0)["deleted"]
+        assert ours.served(pinned)
+
+
+def test_an_install_from_a_cache_and_a_pull_without_a_download_are_use(cluster, tmp_path):
+    cluster.publish(*(wheel(tmp_path / "dist", "cached", it) for it in "123"))
+    pusher = issue_token(cluster, "pusher", "--scope", "publish")
+    with running_gateway(cluster) as gateway:
+        repository = Repository(RunningAgent(cluster), "shop", pusher)
+        pulled, idle = repository.push(image()), repository.push(image())
+
+        def install(folder):
+            words = "pip", "install", "--no-deps", "--target", tmp_path / folder, "cached==1"
+            cluster.keel("run", "--", *words, env={"KEEL_MACHINE": folder}, cwd=tmp_path)
+
+        install("first")
+        await_places(cluster, {("first", tmp_path.name)}, "pkg:pypi/cached@1")
+        time.sleep(3)
+        since = time.monotonic()
+        install("second")
+        assert gateway.request("HEAD", f"/v2/shop/{pulled.path}").status == 200
+        eventually(lambda: len(places(cluster, "pkg:pypi/cached@1")) == 2)
+
+        def unused(prefix):
+            """Within a span that ends after the first install, however long this takes."""
+            span = int(time.monotonic() - since) + 2
+            return versions(prune(cluster, prefix, 0, "--older-than", span, "--dry-run"))
+
+        eventually(lambda: unused("pypi/") == ["2", "3"])
+        eventually(lambda: unused("oci/") == [idle.digest])
 
 
 @pytest.mark.option("prune -y", "prune --reason")
@@ -175,3 +324,14 @@ def test_images_go_with_what_no_kept_one_uses(site):
     (listed,) = site.keel("list", "oci/acme/", "--json").json["projects"]
     assert listed["bytes"] == sum(len(it.data) for it in newest.everything)
     assert repository.has_whole(repository.push(old, "again"))
+
+
+def test_a_tag_does_not_take_the_other_tags_of_its_image_along(site):
+    pusher = issue_token(site, "retagger", "--scope", "publish")
+    repository = Repository(RunningAgent(site), "retagged/app", pusher)
+    repository.push(repository.push(built := image(), "pr-12"), "prod")
+    assert "prod" in delete(site, f"{repository}@pr-12", code=1)["message"]
+    assert repository.has_whole(built)
+    shown = site.keel("delete", f"{repository}@{built.digest}", "--dry-run").stdout
+    assert "tagged pr-12, prod" in shown
+    assert delete(site, f"{repository}@pr-12", f"{repository}@prod")["deleted"]

@@ -136,6 +136,7 @@ class Authority:
         self.stores = Stores(self.origin, self.inventory, self._leads)
         self.keeper = PolicyKeeper(self.origin, lambda: member.sequencer)
         self.unpacker = Unpacker(self.origin, lambda: member.sequencer)
+        self.freer = Freer(self.origin, lambda: member.sequencer, self._awaits_merge)
         self.merger = Merger(member, caller, self.origin, self.inventory)
         self.origin.on_trouble = member.give_way
         self.origin.guarded.on_damage = self.inventory.lost
@@ -234,7 +235,7 @@ class Authority:
             partial(guarded.scrub, self.inventory.lost),
             partial(self.inventory.run, member.serving),
             GarbageCollector(self.origin, member.status, self._awaits_merge).run,
-            Freer(self.origin, lambda: member.sequencer, self._awaits_merge).run,
+            self.freer.run,
             Eraser(self.origin, self._awaits_merge, self.inventory.lost).run,
             *self.stores.chores(),
             self._keep_auditing,
@@ -453,6 +454,7 @@ class Authority:
         status.awaits_restore = bool(member.beginning())
         status.whole = self.inventory.whole() if status.serving else 0
         status.shortfall = self.inventory.shortfall() if status.serving else None
+        status.freed_for, status.awaits_merge = self.freer.freed_for, self._awaits_merge()
         keyless = not self._key()
         apart = ", ".join(self.config.authorities[peer].name for peer in state.clocks_apart)
         warnings = (
@@ -467,6 +469,7 @@ class Authority:
             apart and f"its clock disagrees with that of {apart}",
             self.origin.warning(),
             self.inventory.warning(),
+            self.freer.warning(),
             *self.notifier.warnings(),
             *self.registrar.warnings(),
             *self.provider_keys.warnings(),

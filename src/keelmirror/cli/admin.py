@@ -14,11 +14,13 @@ from keelmirror.cli.joining import join_token
 from keelmirror.cli.oldest_client import oldest_client
 from keelmirror.cli.options import FILE, FOLDER, dir_option, timeout_option, was_given
 from keelmirror.cli.report import Failure, count, say
+from keelmirror.cli.token import admin_config
 from keelmirror.cluster.deployment import Deployment
 from keelmirror.cluster.local import START_SECONDS, LocalCluster, local_data, local_url
 from keelmirror.cluster.operations import Operator, operating
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.store_changes import require_majority
+from keelmirror.cluster.tokens import Tokens
 from keelmirror.cluster.topology import Node, read_stores
 from keelmirror.cluster.turnover import old_data
 from keelmirror.errors import Forbidden, UsageError
@@ -95,6 +97,12 @@ def replace_replica(name: str, url: str | None, **where: Any) -> None:
         operator.replace_replica(name, url)
     deployment = operator.deployment
     say(f"The old key and token of {name} are void. {_in_force(operator)}")
+    if operator.unrestored:
+        say(
+            f"Keep the old disk of {name}: it may have the only copies of the files that"
+            " `keel status` names as lost. To get them back, start the new replica once from that"
+            " data folder."
+        )
     if not deployment.is_local:
         say(f"Stop the old machine, and start the new one from {deployment.node_folder(name)}.")
         say("The other nodes find it by themselves. Copy their new node.toml out, for restores.")
@@ -264,7 +272,14 @@ def resume(**where: Any) -> None:
 @admin.command()
 @operator_options
 def resend(**where: Any) -> None:
-    """After a restore, give the authority the roots, tokens and mirrors that it may have lost."""
+    """After a restore, give the authority the roots, tokens and mirrors that it may have lost.
+
+    Where there is only an admin.toml, it withdraws again the tokens that were withdrawn there.
+    """
+    if config := admin_config(where["folder"]):
+        names = Tokens(config, where["timeout"]).withdraw_again()
+        say(f"Withdrawn again: {', '.join(names) or 'no token'}. For the rest, give --dir.")
+        return
     try:
         with operating(**where) as operator:
             kept = operator.resend()
@@ -281,6 +296,7 @@ def resend(**where: Any) -> None:
             " change that you still want with its own command"
         )
     say(f"The authority has every setting. {_in_force(operator)}")
+    say("If tokens were withdrawn on another machine, without this folder, run this there too.")
 
 
 admin.add_command(finish_upgrade)

@@ -68,12 +68,12 @@ def delete(
     type=click.IntRange(0, 1 << 32),
     required=True,
     metavar="N",
-    help="How many versions of each project stay. Stopped ones do not count.",
+    help="How many versions of each project stay. Those that cannot be installed do not count.",
 )
 @click.option(
     "--older-than",
     type=Seconds(1, 1e10),
-    help="Spare what was published, or served by a mirror, within so many seconds.",
+    help="Spare what was published, downloaded or installed within so many seconds.",
 )
 @reason_option
 @yes_option
@@ -92,7 +92,8 @@ def prune(
 ) -> None:
     """Delete all but the most recently published versions of each project below PREFIX.
 
-    It spares what a tag points to, what a kept image uses, and what upstream no longer has.
+    It spares what a plain install takes, what a tag points to, what a kept image uses, and what
+    upstream no longer has.
     """
     ask = Choose(prefix=name_prefix(prefix), keep=keep, older_than=math.ceil(older_than or 0))
     reason = reason or f"pruned {ask.prefix}, keeping {keep}"
@@ -113,6 +114,9 @@ def _run(deletions: Deletions, yes: bool, dry_run: bool, as_json: bool) -> None:
             return finish(as_json, _fields(result, done) | {"dry_run": dry_run}, *lines)
         note(*lines)
         confirm(f"{verb.capitalize()}?", f"nothing was {done}")
+        with progress("Choosing again"):
+            choices = uvloop.run(deletions.choose_again(choices))
+        _refuse_problems(choices, done)
     with progress("Saving"):
         result = uvloop.run(deletions.save(choices))
     lines, fields = _lines(done.capitalize(), result, undo), _fields(result, done)
@@ -142,7 +146,7 @@ def _lines(verb: str, result: Result, undo: bool) -> list[str]:
     lines = [f"{verb} nothing."]
     if result.taken:
         lines = [f"{verb} {part}{count(versions, 'version')}:"]
-        lines += _some(sorted(it.target for it in result.taken))
+        lines += _some(sorted(f"{it.target}  {it.why}".rstrip() for it in result.taken))
     if result.taken and not undo:
         when = _duration(result.keeping_seconds)
         lines.append(f"{count(size, 'byte')} that nothing else needs are freed after {when}.")

@@ -54,14 +54,14 @@ def restrict(
         raise UsageError("--allow, --disallow and --lift contradict each other")
     admin = admin_config(folder)
     tokens = Tokens(admin or Deployment(folder).client_config(admin=True), timeout)
-    with nullcontext() if admin else operating(folder, None, timeout) as operator:
+    with nullcontext() if admin or not prefixes else operating(folder, None, timeout) as operator:
         holders = {
             holder_of(it, each.name): each
             for it, each in tokens.grants().items()
             if in_force([each])
         }
         read = tokens.settings()
-        sent = operator.record.sent if operator else []  # which a restore may have lost
+        sent = [] if admin else Deployment(folder).record.sent  # which a restore may have lost
         after = read_restrictions(later(sent, read).get(RESTRICTED_SETTING))
         if (lift or disallow) and (unknown := {*prefixes} - after.keys()):
             raise KeelError(f"{min(unknown)} is not among the prefixes that `keel restrict` lists")

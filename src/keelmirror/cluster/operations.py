@@ -5,6 +5,7 @@ configuration files only once it is saved there. So whatever interrupts it, it c
 """
 
 import asyncio
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -15,6 +16,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
+from keelmirror.authority.rules.deleting import WEEK
 from keelmirror.client.writer import Writer
 from keelmirror.cluster.deployment import (
     CA_FILE,
@@ -28,11 +30,12 @@ from keelmirror.cluster.deployment import (
 from keelmirror.cluster.keyfiles import delete_keys, new_key, read_keys
 from keelmirror.cluster.merging import is_list, merge_lists
 from keelmirror.cluster.resending import dated, due, overtaken
-from keelmirror.cluster.tokens import in_force, name_taken, name_unknown, send
+from keelmirror.cluster.tokens import in_force, name_taken, name_unknown, noted_as_withdrawn, send
 from keelmirror.cluster.topology import Node
 from keelmirror.cluster.turnover import replaced_replicas, retire_nodes, start_nodes
 from keelmirror.config import (
     CLUSTER_SETTINGS,
+    DATE_SUFFIX,
     INTAKES_SETTING,
     KEEP_DELETED_SETTING,
     MIRRORS_SETTING,
@@ -82,6 +85,7 @@ class Operator:
     def __init__(self, deployment: Deployment, offline: Path, timeout: float) -> None:
         self.deployment, self.record = deployment, deployment.record
         self._offline, self._timeout = offline, timeout
+        self.unrestored = False  # a replica that it has replaced may have what the others lack
         self.started: list[str] = []  # local nodes, by ending an interrupted change
 
     @property
@@ -259,6 +263,7 @@ class Operator:
             return 0
         if isinstance(own := self.statuses([node])[0], Status):
             lost &= {own.shortfall.checksum} if own.shortfall else set()
+        self.unrestored = not isinstance(own, Status)
         return sum(it.checksum in lost for it in short)
 
     # Tokens
@@ -332,7 +337,33 @@ class Operator:
         self._send([Set(CLUSTER_SETTINGS, STORES_SETTING, b"%d" % self._send([]).version)])
 
     def set_keep_deleted(self, seconds: int) -> None:
-        self._commit([Set(CLUSTER_SETTINGS, KEEP_DELETED_SETTING, b"%d" % seconds)])
+        """It is never kept for later, when it would free what was deleted in good faith since."""
+        before = int(asyncio.run(self._settings()).get(KEEP_DELETED_SETTING, WEEK))
+        ops = dated(
+            [Set(CLUSTER_SETTINGS, KEEP_DELETED_SETTING, b"%d" % seconds)], self.record.sent
+        )
+        version = self._send(ops).version
+        self.note_sent(ops)
+        if seconds <= before:
+            self._await_freeing(version)
+
+    def _await_freeing(self, version: int) -> None:
+        """For as long as the leader goes on saving."""
+        reached, deadline, why = 0, time.monotonic() + self._timeout, list[str]()
+        while time.monotonic() < deadline:
+            known = self.statuses(self.record.topology.of("authority"))
+            for leader in (it for it in known if isinstance(it, Status) and it.state == "leader"):
+                if leader.freed_for is None or leader.freed_for >= version:
+                    return
+                if leader.version > reached and not leader.warnings:
+                    deadline = time.monotonic() + self._timeout
+                reached, why = leader.version, leader.warnings
+            time.sleep(0.2)
+        said = "; ".join(why) or "the leader has not come to them"
+        raise KeelError(
+            f"it is set, but not all bytes that are due have been freed yet: {said}"
+            "\nnext: run this again, before you set a longer time"
+        )
 
     def set_second_person(self, limit: int | None) -> None:
         self._commit([Set(CLUSTER_SETTINGS, SECOND_PERSON_SETTING, msgspec.json.encode(limit))])
@@ -414,6 +445,7 @@ class Operator:
         roots = [op for op in self.record.sent if op.group == TUF_SETTINGS]
         if roots:  # together, since the replicas' keys of all but the last may be gone
             self._send(roots)
+        self._take_up_withdrawals()
         tokens = [op for op in self.record.sent if op.group == TOKEN_SETTINGS]
         for start in range(0, len(tokens), ENTRY_FILES):  # the leader keeps any withdrawal
             self._send(tokens[start : start + ENTRY_FILES])
@@ -422,6 +454,13 @@ class Operator:
         # A restore may have revived sign-ins, also under rules that this folder does not know.
         self._send([*ops, SignOut()])
         return kept
+
+    def _take_up_withdrawals(self) -> None:
+        """Those that were made without the folder, lest it issue their tokens again."""
+        noted, grants = noted_as_withdrawn(self.deployment.folder), self.record.grants
+        known = grants | self.saved_grants() if noted else {}
+        ended = {it: known[it].name for it in noted & known.keys()}
+        self.note_sent([self._grant(it, Grant(name, ())) for it, name in ended.items()])
 
     async def _settings(self, path: str = SETTINGS) -> dict[str, bytes]:
         async with Writer(self.deployment.client_config(admin=True), self._timeout) as writer:
@@ -569,5 +608,8 @@ def operating(folder: Path, offline: Path | None, timeout: float) -> Iterator[Op
     """Be the only one who changes a deployment, after finishing an interrupted change."""
     with (deployment := Deployment(folder)).changing():
         operator = Operator(deployment, offline or folder / "offline", timeout)
+        ops = (it for it in operator.record.unsent if not it.name.endswith(DATE_SUFFIX))
+        if names := sorted({it.name if it.group == CLUSTER_SETTINGS else it.group for it in ops}):
+            print(f"keel: finishing an interrupted change of: {', '.join(names)}", file=sys.stderr)
         operator.finish()
         yield operator

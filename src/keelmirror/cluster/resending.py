@@ -8,6 +8,7 @@ import time
 from collections.abc import Mapping, Sequence
 
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX
+from keelmirror.trust.restrictions import RESTRICTED_SETTING
 from keelmirror.wire.writes import Set
 
 
@@ -50,6 +51,6 @@ def due(sent: Sequence[Set], theirs: Mapping[str, bytes]) -> tuple[list[Set], li
             ops += [op for op in sent if op.name in (name, name + DATE_SUFFIX)]
         elif theirs[name] == value:
             ops.append(Set(CLUSTER_SETTINGS, name, value))
-        else:
-            kept.append(name)
+        elif name != RESTRICTED_SETTING or _date(ours, name) == _date(theirs, name):
+            kept.append(name)  # a later restriction needs no later folder
     return ops, kept

@@ -9,15 +9,17 @@ import msgspec
 from msgspec.structs import replace
 
 from keelmirror.client.writer import Writer
-from keelmirror.cluster.deployment import write_config
+from keelmirror.cluster.deployment import Deployment, write_config
 from keelmirror.cluster.resending import dated, later
-from keelmirror.config import CLUSTER_SETTINGS, ClientConfig
+from keelmirror.config import CLUSTER_SETTINGS, ClientConfig, config_path, home_path
+from keelmirror.disk import make_folders, replace_file
 from keelmirror.errors import KeelError, Rejected
 from keelmirror.trust.policy import LOGIN_KINDS, is_about_reading
 from keelmirror.trust.restrictions import RESTRICTED_SETTING, Restrictions
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
 from keelmirror.wire.writes import ALL_TOKENS, SETTINGS, Outcome, Set, SetRights, SignOut
 
+WITHDRAWN = "withdrawn-tokens"  # a folder, with an empty file for each one's id
 _IN_FOLDER = "client", "admin"  # as are the nodes' tokens
 
 
@@ -48,6 +50,19 @@ def send(config: ClientConfig, ops: Sequence[Set | SignOut], timeout: float) -> 
             return outcome
 
     return asyncio.run(write())
+
+
+def _note_withdrawn(identities: list[str]) -> None:
+    """A restore may lose a withdrawal, so this machine and its cluster folder keep it."""
+    beside = config_path().parent
+    for folder in (home_path(), *[beside] * Deployment.exists(beside)):
+        make_folders(folder / WITHDRAWN)
+        for identity in identities:
+            replace_file(folder / WITHDRAWN / identity, b"")
+
+
+def noted_as_withdrawn(*folders: Path) -> set[str]:
+    return {it.name for folder in (home_path(), *folders) for it in folder.glob(f"{WITHDRAWN}/*")}
 
 
 class Tokens:
@@ -105,8 +120,17 @@ class Tokens:
             send(self._admin, [SignOut(name=name)], self._timeout)
         elif named := [it for it, grant in self.grants().items() if grant.name == name]:
             self._save(dict.fromkeys(named, Grant(name, ())))
+            _note_withdrawn(named)
         else:
             raise name_unknown(name)
+
+    def withdraw_again(self) -> list[str]:
+        """Those withdrawn from here that a restore has revived. Returns their names."""
+        noted = noted_as_withdrawn()
+        live = {key: it.name for key, it in self.grants().items() if it.scopes and key in noted}
+        if live:
+            self._save({key: Grant(name, ()) for key, name in live.items()})
+        return sorted({*live.values()})
 
     def _save(self, grants: dict[str, Grant]) -> None:
         ops = [Set(TOKEN_SETTINGS, it, msgspec.json.encode(grant)) for it, grant in grants.items()]

@@ -125,7 +125,11 @@ def application(
 
         Every route names a file's digest in these headers.
         """
-        if request.method == "GET" and response.status in (200, 206) and _READER in request:
+        # A runtime that has an image's layers only asks for its manifest's digest.
+        is_use = request.method == "GET" or (
+            request.method == "HEAD" and "/manifests/" in request.path
+        )
+        if is_use and response.status in (200, 206, 304) and _READER in request:
             headers, reader = response.headers, request[_READER]
             named = headers.get("Docker-Content-Digest") or headers.get("ETag", "")
             if (digest := _DIGEST.fullmatch(named)) and request.get(_RECORDED) != named:

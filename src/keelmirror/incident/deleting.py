@@ -29,12 +29,13 @@ from keelmirror.wire.deleting import (
     ServedFiles,
 )
 from keelmirror.wire.http import Caller
-from keelmirror.wire.queries import MAX_PRESENT, PRESENT, UpstreamQuery
+from keelmirror.wire.queries import MAX_PRESENT, PRESENT, STILL_COMPARING, UpstreamQuery
 from keelmirror.wire.writes import MAX_OPS, Delete
 
 RETRY_SECONDS = 0.5
 QUERIES_AT_ONCE = 4
 FINAL = 400, 404, 413
+CHANGED = "it has changed since it was chosen"
 
 
 @dataclass
@@ -45,6 +46,16 @@ class Result:
     overtaken: list[Choice] = field(default_factory=list)  # which the leader has spared
     version: int = 0
     keeping_seconds: int = 0
+
+
+def _within(earlier: list[Choice], later: list[Choice]) -> list[Choice]:
+    """Takes only what both take. More may be due by now, but has not been asked about."""
+    taken = {it.target: it for it in earlier if it.fate == "taken"}
+    found = [it for it in later if it.fate != "taken" or it.target in taken]
+    # The leader spares one that has gained a file.
+    found = [replace(it, files=min(it.files, taken.get(it.target, it).files)) for it in found]
+    missing = taken.keys() - {it.target for it in later}
+    return [*found, *(Choice(it, "spared", CHANGED) for it in taken if it in missing)]
 
 
 @dataclass
@@ -58,15 +69,18 @@ class Deletions:
         if len(self.ask.targets) > MAX_OPS:
             raise UsageError(f"one command takes at most {MAX_OPS:,} targets")
         choices = await self._choose(self.ask)
-        hints = list({hint for it in choices for hint in it.hints})
-        served = await self._served(hints) if hints else []
+        hints = any(it.hints for it in choices)
+        served = await self._served(choices) if hints else []
         unsure = [*{it.target.partition("?")[0]: None for it in choices if it.unsure}]
         spared = await self._not_upstream(unsure) if unsure else {}
-        if not (served or spared):
+        if not (hints or unsure):
             return choices
         again = await self._choose(replace(self.ask, served=served, spared=spared))
-        asked = {it.target for it in choices if it.fate == "taken"}  # more may be due by now
-        return [it for it in again if it.target in asked or it.fate != "taken"]
+        return _within(choices, again)
+
+    async def choose_again(self, shown: list[Choice]) -> list[Choice]:
+        """After a prompt, at which any time may have passed."""
+        return _within(shown, await self.choose())
 
     async def _not_upstream(self, copies: list[str]) -> dict[str, str]:
         """Those that their upstreams are not known to have, each with why."""
@@ -80,7 +94,9 @@ class Deletions:
 
         async def ask(query: UpstreamQuery) -> None:
             with suppress(Refused):
-                if said := await client.queries.ask(query):
+                while (said := await client.queries.ask(query)) == STILL_COMPARING:
+                    pass
+                if said:
                     spared.update(dict.fromkeys(query.subjects, "upstream no longer has it"))
                     for name in msgspec.json.decode(said, type=list[str]):
                         spared.pop(name, None)
@@ -116,11 +132,16 @@ class Deletions:
         finally:
             await caller.close()
 
-    async def _served(self, hints: list[bytes]) -> list[bytes]:
+    async def _served(self, choices: list[Choice]) -> list[bytes]:
         """Raises unless every mirror has a whole record of that time."""
+        hints = list({hint for it in choices for hint in it.hints})
+        versions = {it.target: it.hints[0] for it in choices if it.hints}
         mirrors = await current_mirrors(self.config)
         caller = Caller(auditing_token(self.config.token), self.config.ca)
-        question, gaps = Served(hints, self.ask.older_than), [*filter(None, [mirrors.doubt])]
+        question, gaps = (
+            Served(hints, self.ask.older_than, versions),
+            [*filter(None, [mirrors.doubt])],
+        )
         gaps += [f"{it.name or it.url}: {why}" for it, why in mirrors.unasked.items()]
 
         async def ask(mirror: Peer) -> list[bytes]:
@@ -133,6 +154,7 @@ class Deletions:
                     patience=self.timeout,
                     limit=MAX_QUESTION,
                 )
+                said.gaps += ["it runs 0.6.0, which overlooks installs"] * (not said.has_installs)
             except NODE_FAILURES as error:
                 said = ServedFiles(gaps=[why_not(error)])
             gaps.extend(f"{mirror.name or mirror.url}: {gap}" for gap in said.gaps)
@@ -161,8 +183,7 @@ class Deletions:
                 ]
                 outcome = await writer.write(ops, preview or not ops)
                 result.awaiting += (part[at] for at in outcome.awaiting)
-                changed = "it has changed since it was chosen"
-                result.overtaken += (replace(part[at], why=changed) for at in outcome.overtaken)
+                result.overtaken += (replace(part[at], why=CHANGED) for at in outcome.overtaken)
                 left = {*outcome.awaiting, *outcome.overtaken}
                 result.taken += (it for at, it in enumerate(part) if at not in left)
                 result.version, result.keeping_seconds = outcome.version, outcome.keeping_seconds

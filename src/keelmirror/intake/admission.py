@@ -21,7 +21,14 @@ from keelmirror.intake.advisories import Adviser
 from keelmirror.intake.copies import Copies, Undecided
 from keelmirror.intake.examining import WrongBytes
 from keelmirror.intake.foreign_files import ForeignFiles
-from keelmirror.intake.reconcile import KnownProject, Reconciler, admitted, dropping, release_id
+from keelmirror.intake.reconcile import (
+    KnownProject,
+    Reconciler,
+    admitted,
+    dropping,
+    release_id,
+    unpruning,
+)
 from keelmirror.intake.refresh import APPLY_SECONDS, AWAITED_SECONDS, GAP_SECONDS, Refresher
 from keelmirror.intake.registry import Registry
 from keelmirror.intake.saving import Saver
@@ -365,6 +372,8 @@ class Admitter:
                 old = reconciler.known(Target.of(seen)).entries.get(entry.filename)
                 if old and old.deletion and old.digest != entry.digest:
                     reconciler.note_changed(remote, old)
+                    if back := unpruning(old, registry.source):
+                        return await self._saver.save(back)
                     raise Absent("its copy was deleted, and upstream has changed its bytes since")
                 if only_if not in (b"", entry.digest):
                     raise Absent(OTHER_BYTES)

@@ -79,6 +79,13 @@ class ImageRegistry:
             ),
         )
 
+    async def require_blob(self, name: str, digest: bytes) -> None:
+        """Raises Absent if it has none."""
+        url = f"{self._api}/{name}/blobs/{version_of(digest)}"
+        await self._logged_in(
+            name, lambda login: self._web.head(url, "*/*", source=self.base, login=login)
+        )
+
     async def tags(self, name: str) -> list[Any]:
         return await self._listed(name, "tags/list", "tags")
 

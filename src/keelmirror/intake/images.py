@@ -5,7 +5,6 @@ import tempfile
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from itertools import compress
 from pathlib import Path
 
 import msgspec
@@ -44,7 +43,7 @@ from keelmirror.intake.work import Rounds
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Blob, Entry, Leaf, Project, Release, State
 from keelmirror.wire.http import Caller
-from keelmirror.wire.queries import MAX_PRESENT, PRESENT, UNPACKED
+from keelmirror.wire.queries import UNPACKED
 from keelmirror.wire.wants import MIN_AGE
 from keelmirror.wire.writes import Take, TakeManifest, TakeTag
 
@@ -213,7 +212,9 @@ class ImageAdmitter:
         return False
 
     async def _take_manifest(self, file: Target, digest: bytes) -> int:
-        if self._reconciler.config.min_age and not self._is_within_allowed(file, digest):
+        entries = (it for it in self._leaves(file) if type(it) is Entry and file.names(it))
+        is_due = self._reconciler.config.min_age and not any(it.was_admitted for it in entries)
+        if is_due and not self._is_within_allowed(file, digest):
             await self._require_age(file)
         index = await self._store_manifest(file, digest)
         ADMITTED.inc()
@@ -321,10 +322,35 @@ class ImageAdmitter:
             return version_of(digest).encode()
         return None
 
-    async def _is_present(self, image: Target) -> bool:
+    async def replaceable(self, images: list[Target]) -> list[Target]:
+        """Those of which upstream still has every manifest and layer that is here."""
+        answers: dict[Target, bool] = {}
+
+        async def has_all(file: Target) -> bool:
+            leaves = self._leaves(file)
+            if not any(type(it) is Entry and file.names(it) and it.has_bytes for it in leaves):
+                return True
+            if file not in answers:
+                answers[file] = await self._is_present(file)
+            links = links_in(file, leaves)
+            within = [file_by_digest(file, it, BLOB) for it in links.parts]
+            within += (
+                file_by_digest(file, it, MANIFEST) for it in links.variants + links.referrers
+            )
+            for inner in within if file.filename == MANIFEST else ():
+                answers[file] = answers[file] and await has_all(inner)
+            return answers[file]
+
+        tops = [replace(it, filename=MANIFEST) for it in images]
+        return [it for it, top in zip(images, tops, strict=True) if await has_all(top)]
+
+    async def _is_present(self, file: Target) -> bool:
         with suppress(Absent):
-            registry, name = self._place(image)
-            return bool(await registry.resolve(name, image.version or "", quota="searches"))
+            (registry, name), digest = self._place(file), digest_in(file.version) or b""
+            if file.filename == BLOB:
+                await registry.require_blob(name, digest)
+                return True
+            return await registry.resolve(name, version_of(digest), quota="searches") == digest
         return False
 
     async def _list_if_there(self, project: Target, digest: bytes) -> None:
@@ -372,9 +398,6 @@ class ImageAdmitter:
                 return msgspec.json.encode([*map(version_of, found)])
             case _, [subject] if kind == UNPACKED and subject.digest:
                 return await self._layers.unpacked(subject.digest)
-            case _ if kind == PRESENT:
-                has = await asyncio.gather(*map(self._is_present, subjects[:MAX_PRESENT]))
-                return msgspec.json.encode([*map(str, compress(subjects, has))])
             case "contents", [subject] if subject.version:
                 return await self._contents(subject)
             case _:

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 from aiohttp import web
@@ -15,7 +16,7 @@ from keelmirror.intake.images import ImageAdmitter
 from keelmirror.intake.notary import Notary
 from keelmirror.intake.public_files import PublicFiles
 from keelmirror.intake.reconcile import Reconciler
-from keelmirror.intake.replaceable import replaceable
+from keelmirror.intake.replaceable import Comparisons, replaceable
 from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.web import Absent, NotFound, Trouble
 from keelmirror.node.server import read_message, reply
@@ -23,7 +24,6 @@ from keelmirror.wire.queries import (
     ASKED_DIGESTS,
     ASKED_RELEASES,
     KNOWN_RELEASES,
-    MAX_PRESENT,
     MAX_QUERY,
     MAX_REPLY,
     PRESENT,
@@ -45,6 +45,7 @@ class QueryServer:
         self._registries, self._images, self._notary = registries, images, notary
         self._public = PublicFiles(registries)
         self._turns, self._waiting = asyncio.Semaphore(AT_ONCE), 0
+        self._comparisons = Comparisons()
 
     async def serve(self, request: web.Request) -> web.Response:
         query = await read_message(request, UpstreamQuery, MAX_QUERY)
@@ -71,11 +72,13 @@ class QueryServer:
         for text in query.subjects:
             with suppress(UsageError):  # a lockfile's local package may have any name
                 subjects += [it for it in [parse_target(text)] if it.ecosystem in wanted]
-        if ecosystem(query.ecosystem).by_digest:
-            return await self._images.answer(query.kind, subjects)
+        by_digest = ecosystem(query.ecosystem).by_digest
         if query.kind == PRESENT:
-            present = await replaceable(self._reconciler, self._registries, subjects[:MAX_PRESENT])
-            return msgspec.json.encode([*map(str, present)])
+            packages = partial(replaceable, self._reconciler, self._registries)
+            compare = self._images.replaceable if by_digest else packages
+            return await self._comparisons.answer(subjects, compare)
+        if by_digest:
+            return await self._images.answer(query.kind, subjects)
         if query.kind == ASKED_DIGESTS:
             return msgspec.json.encode(await self._public.digests(subjects[:MAX_PROJECTS]))
         if query.kind in (KNOWN_RELEASES, ASKED_RELEASES):

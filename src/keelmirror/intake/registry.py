@@ -39,6 +39,10 @@ SETTINGS_SECONDS = 60.0
 Reader = Callable[[str, str, bytes], IndexPage]
 
 
+class Unsent(Trouble):
+    """A file is listed, and its address says that there is no such file."""
+
+
 class Registry:
     """Its `name` is an ecosystem, or ECOSYSTEM:SOURCE for one besides the default upstream."""
 
@@ -190,6 +194,12 @@ class Registry:
         async with self._download(remote) as (path, _):
             return (await self._workers.run(hash_file, path))[0]
 
+    async def size_of(self, remote: Remote) -> int:
+        """By a HEAD request. 0 if that does not tell."""
+        with suppress(Absent, Declined, Blocked):
+            return (await self.web.status(await self._url_of(remote), source=self.base)).size
+        return 0
+
     @asynccontextmanager
     async def _download(self, remote: Remote) -> AsyncIterator[tuple[Path, str]]:
         path = self._spool / os.urandom(12).hex()
@@ -202,7 +212,7 @@ class Registry:
                 )
             except Absent as error:
                 self._settings_due = 0.0
-                raise Trouble(f"{error}, although it is listed") from None
+                raise Unsent(f"{error}, although it is listed") from None
             yield path, reply.encoding
         finally:
             path.unlink(missing_ok=True)

@@ -1,43 +1,88 @@
-"""Whether upstream still has the very bytes of admitted files, so that they may be pruned."""
+"""Whether upstream still has the very bytes of admitted files, so that they may be freed."""
 
 import asyncio
-from collections import defaultdict
+from collections.abc import Awaitable, Callable, Hashable
 from contextlib import suppress
+from itertools import compress
+
+import msgspec
 
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import Remote
 from keelmirror.intake.addressed import AddressedRegistry
+from keelmirror.intake.examining import WrongBytes
 from keelmirror.intake.reconcile import Reconciler
-from keelmirror.intake.registry import Registry
+from keelmirror.intake.registry import Registry, Unsent
 from keelmirror.intake.upstreams import Registries
 from keelmirror.intake.web import Absent
+from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Entry
+from keelmirror.wire.queries import MAX_PRESENT, STILL_COMPARING
+
+SMALL_BYTES = 16 << 20  # a file up to this size is downloaded even if upstream states its hash
+FILES_AT_ONCE = 4
+WAIT_SECONDS = 2.0  # less than a client waits before it asks through a second mirror
+UNCLAIMED_SECONDS = 5.0
+
+Comparing = Callable[[list[Target]], Awaitable[list[Target]]]
+
+
+class Comparisons:
+    """They may outlast a query. Each result is given once, so that nobody gets an old one."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[Hashable, asyncio.Future[list[Target]]] = {}
+
+    async def answer(self, subjects: list[Target], compare: Comparing) -> bytes:
+        key = tuple(subjects := subjects[:MAX_PRESENT])
+
+        def forget(task: asyncio.Future[list[Target]]) -> None:
+            if self._tasks.get(key) is task:
+                del self._tasks[key]
+
+        def ended(task: asyncio.Future[list[Target]]) -> None:
+            if not task.cancelled():
+                task.exception()  # its asker may have left
+            task.get_loop().call_later(UNCLAIMED_SECONDS, forget, task)
+
+        if not (task := self._tasks.get(key)):
+            task = self._tasks[key] = asyncio.ensure_future(compare(subjects))
+            task.add_done_callback(ended)
+        await asyncio.wait([task], timeout=WAIT_SECONDS)
+        if not task.done():
+            return STILL_COMPARING
+        forget(task)
+        return msgspec.json.encode([*map(str, task.result())])
 
 
 async def replaceable(
     reconciler: Reconciler, registries: Registries, targets: list[Target]
 ) -> list[Target]:
     """Those of these versions and files. Raises if an upstream cannot say."""
-    projects = defaultdict[Target, dict[Target, list[Entry]]](dict)
-    for target in (it for it in targets if it.version):
-        entries = reconciler.known(target).entries.values()
-        projects[target.whole][target] = [it for it in entries if it.is_stored and target.names(it)]
+    copies = {
+        target: [it for it in reconciler.known(target).entries.values() if target.names(it)]
+        for target in targets
+        if target.version
+    }
+    copies = {target: [it for it in files if it.has_bytes] for target, files in copies.items()}
+    same = set[Entry]()
 
-    async def among(project: Target, copies: dict[Target, list[Entry]]) -> list[Target]:
+    async def compare(project: Target) -> None:
         leaf = reconciler.project(project)
         upstream = leaf and registries.named(project.ecosystem, leaf.source)
-        files = [it for each in copies.values() for it in each]
+        files = [it for some in copies.values() for it in some if project.includes(it)]
         if not (upstream and files) or registries.is_private(project):
-            return []
+            return
         offered = {it.filename: it for it in await _offered(upstream.registry, files)}
-        return [
-            target
-            for target, entries in copies.items()
-            if entries and all(_is_same(offered.get(it.filename), it) for it in entries)
-        ]
 
-    found = await asyncio.gather(*(among(*it) for it in projects.items()))
-    return [target for each in found for target in each]
+        async def one(file: Entry) -> None:
+            if await _is_same(upstream.registry, offered.get(file.filename), file):
+                same.add(file)
+
+        await each(files, one, FILES_AT_ONCE)
+
+    await asyncio.gather(*map(compare, {it.whole for it in copies}))
+    return [*compress(copies, (files and same.issuperset(files) for files in copies.values()))]
 
 
 async def _offered(registry: Registry, files: list[Entry]) -> list[Remote]:
@@ -45,10 +90,17 @@ async def _offered(registry: Registry, files: list[Entry]) -> list[Remote]:
         if not isinstance(registry, AddressedRegistry):
             return await registry.files_of(files[0].project, {it.version for it in files})
         found = await asyncio.gather(*(registry.release(Target.of(it)) for it in files))
-        return [remote for each in found for remote in each]
+        return [remote for some in found for remote in some]
     return []
 
 
-def _is_same(remote: Remote | None, entry: Entry) -> bool:
-    """By all that upstream states of it."""
-    return bool(remote and not remote.contradicts(entry) and remote.size in (0, entry.size))
+async def _is_same(registry: Registry, remote: Remote | None, entry: Entry) -> bool:
+    if not remote or remote.contradicts(entry) or remote.size not in (0, entry.size):
+        return False
+    with suppress(Unsent, WrongBytes):
+        is_stated = entry.size > SMALL_BYTES and remote.is_comparable(entry)
+        if is_stated and await registry.size_of(remote) == entry.size:
+            return True
+        async with registry.file(remote) as (found, _):
+            return found.entry.blob == entry.blob
+    return False

@@ -61,8 +61,10 @@ class Choice(Packed, frozen=True):
 class Served(msgspec.Struct, frozen=True):
     hints: list[bytes]
     ago: Count  # seconds
+    versions: dict[str, bytes] = {}  # a hint of each, for installs that have reported no digest
 
 
 class ServedFiles(msgspec.Struct):
     hints: list[bytes] = []
     gaps: list[str] = []  # why it may have served others
+    has_installs: bool = False  # the hints cover reported installs too. Since 0.6.1

@@ -172,6 +172,8 @@ class Status(msgspec.Struct, omit_defaults=True):
     # A replica's: each version of the last second, and the seconds since it was applied.
     recent: list[tuple[int, float]] | None = None
     stranded: int = 0  # a leader's: blobs that `filled` stores lack, and one that is down may have
+    freed_for: int | None = None  # a replica's: a version by which no deleted bytes were due
+    awaits_merge: bool = False  # it has set aside a catalog that the leader has yet to merge
 
 
 encode = msgspec.msgpack.Encoder().encode

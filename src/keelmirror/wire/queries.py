@@ -18,6 +18,7 @@ ASKED_RELEASES = "asked releases"  # it is asked for any that is not reserved
 ASKED_DIGESTS = "asked digests"
 UNPACKED = "unpacked"  # of images: a stopped layer's unpacked digest, or empty until it is known
 PRESENT = "present"  # JSON: those admitted copies whose bytes their upstreams still have
+STILL_COMPARING = b""  # in place of that: ask again. An earlier release takes it for no answer
 QUERY_SECONDS = 15.0  # for intake
 MAX_SUBJECTS = 20_000
 MAX_PRESENT = 16  # subjects of that kind

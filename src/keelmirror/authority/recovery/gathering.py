@@ -77,6 +77,11 @@ class Gathering:
     def highest_index(self) -> int:
         return max((offer.beat.says.index for offer in self._usable() if offer.beat), default=0)
 
+    def silent(self) -> list[str]:
+        """The members that have not said what they have."""
+        heard = {self._config.name, *self._removed(), *(it.peer.name for it in self._offers)}
+        return sorted({it.name for it in self._known} - heard)
+
     def unused(self) -> list[str]:
         """A line for each node that was not left out by name, and gave nothing to merge."""
         lines = self._failures | dict.fromkeys(self._removed(), "it has been removed")

@@ -19,6 +19,7 @@ from keelmirror.authority.recovery.merge import Merged, merge
 from keelmirror.authority.replication.alarm import REPAIRED, REPAIRING, Alarm
 from keelmirror.authority.replication.epochs import (
     EPOCH,
+    LEFT_OUT,
     MERGING,
     REACHED,
     UNOWNED_STORES,
@@ -165,6 +166,7 @@ async def rebuild(
             )
         result.keeps_stores = bool(config.stores) and not take_over_stores
         base.plan.put_setting(*UNOWNED_STORES, b"1" * result.keeps_stores)
+        base.plan.put_setting(*LEFT_OUT, " ".join(gathering.silent()).encode())
         base.save()
         alarm.guard(start - 1, unfinished)
         data_folder.label(config)

@@ -30,7 +30,7 @@ from keelmirror.authority.rules.steps import (
     TagStep,
     WaiveStep,
 )
-from keelmirror.authority.rules.unshared import ALL_VERSIONS
+from keelmirror.authority.rules.unshared import ALL_VERSIONS, IN_PARTS
 from keelmirror.catalog.view import FORMAT_SETTING
 from keelmirror.config import (
     DATE_SUFFIX,
@@ -179,7 +179,8 @@ def _describe(step: Step | None) -> tuple[str, str] | None:
     if type(step) is Add:
         if step.upstream:
             return None if step.entry.state is State.SEEN else ("admit", "")
-        return "publish", step.tag and f"tag {step.tag}"
+        details = step.tag and f"tag {step.tag}", IN_PARTS * step.passed
+        return "publish", "; ".join(filter(None, details))
     if isinstance(step, DeleteStep):
         awaits = "only proposed, until a second person asks too" * bool(step.proposer)
         detail = "; ".join(filter(None, (awaits, step.op.reason)))

@@ -44,6 +44,11 @@ def meant(plan: Overlay, step: DeleteStep) -> Files:
     return [row for row in files if (row[1].is_kept if step.op.undo else row[1].is_stored)]
 
 
+def is_beyond_undoing(plan: Overlay, step: DeleteStep) -> bool:
+    """Whether fewer of its files are there than were chosen, as when some were freed since."""
+    return sum(it.is_stored for _, it in plan.files_of(step.target)) < step.op.files
+
+
 def take(plan: Overlay, step: DeleteStep, now: int) -> None:
     """What is to be spared is passed over in silence, so that no write stops half way."""
     op, files, name = step.op, meant(plan, step), str(step.target)
@@ -141,6 +146,18 @@ def _is_whole(plan: Overlay, key: bytes, manifest: Entry) -> bool:
     return all(it.has_bytes for _, it in parts + variants) and all(
         it.is_stored or _is_whole(plan, at, it) for at, it in variants
     )
+
+
+def is_pruned_copy(entry: Entry) -> bool:
+    """Of an upstream's file. It is freed only once upstream has shown it again. Layers follow."""
+    is_pruned = entry.deletion and entry.deletion.pruned
+    return bool(is_pruned) and entry.state is State.SEEN and not images.is_part(entry)
+
+
+def unprune(plan: Overlay, key: bytes, like: Entry) -> None:
+    plan.files += 1
+    if (entry := plan.find(key, like)) and entry.is_kept and is_pruned_copy(entry):
+        restore(plan, key, entry)
 
 
 def free(plan: Overlay, key: bytes, like: Entry, now: int) -> None:

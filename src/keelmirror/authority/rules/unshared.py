@@ -25,6 +25,7 @@ from keelmirror.verify.leaves import (
 )
 
 ALL_VERSIONS = "all-versions"  # settings, by project: when all of it was revoked. No line says so
+IN_PARTS = "a part of a large publish"  # how the detail of its line ends
 NEVER, LATEST = -1, 1 << 63  # as times
 
 
@@ -135,7 +136,9 @@ class Unshared:
 def _tag_of(event: AuditEvent) -> str:
     """The one that a line has moved. A publish that names none moves `latest`."""
     if event.action == "publish":
-        return event.detail.removeprefix("tag ") or "latest"
+        return (
+            event.detail.removesuffix(IN_PARTS).removesuffix("; ").removeprefix("tag ") or "latest"
+        )
     if event.action == "tag":
         return event.detail.rpartition(" = ")[0] or event.detail.removesuffix(" removed")
     return ""

@@ -7,12 +7,14 @@ import re
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
+from keelmirror.authority.rules.lost_files import is_lost
+from keelmirror.authority.serving.superseded import Act, LastActs, Ranking
 from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ecosystem
@@ -23,7 +25,8 @@ from keelmirror.node.long_answers import write_parts
 from keelmirror.node.restrictions import limited
 from keelmirror.node.usage import projects_below, read_versions
 from keelmirror.trust.restrictions import ReadAccess
-from keelmirror.verify.leaves import KEY_BYTES, RELEASE_BYTES, AuditEvent, Entry, State
+from keelmirror.verify.leaves import Deletion, Entry, State
+from keelmirror.verify.lost import ANY_LOST
 from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
 from keelmirror.wire.deleting import HINT_BYTES, Choice, Choose
 from keelmirror.wire.messages import decode
@@ -40,14 +43,24 @@ class _Taken:
     tagged: tuple[bytes, ...] = ()
     layers: list[Entry] = field(default_factory=list)
     unsure: bool = False
+    note: str = ""
 
 
 class _Project(ProjectVersions):
     @cached_property
+    def all_tags(self) -> dict[str, list[str]]:
+        """Of each image that has any."""
+        found = defaultdict[str, list[str]](list)
+        for name, version in self.all.items():
+            if version.links.points_to:
+                found[version.links.points_to].append(name)
+        return found
+
+    @cached_property
     def tags(self) -> dict[str, str]:
         """A tag of each version that has one."""
         if is_linked(self.project):
-            return {it.links.points_to: name for name, it in self.all.items() if it.links.points_to}
+            return {image: tags[-1] for image, tags in self.all_tags.items()}
         usable = {it.version for it in self.files() if it.standing in (State.ALLOWED, State.SEEN)}
         implied = ecosystem(self.project.ecosystem).implied_tags(self.leaf.tags, usable)
         tags = *implied.items(), *self.leaf.tags.items()
@@ -91,8 +104,9 @@ class Chooser:
     def __init__(self, view: View, ask: Choose) -> None:
         self._view, self._ask, self._served = view, ask, set(ask.served)
         self._taken: list[_Taken] = []
-        self._stored_in: dict[bytes, int] = {}  # by a version's prefix: see `_read_log`
-        self._log = view.acts("publish")
+        self._publishes = LastActs(view, "publish")
+        self._returns = self._publishes, LastActs(view, "undelete")
+        self._has_losses = bool(view.setting(*ANY_LOST))
 
     def rows(self) -> Rows:
         if self._ask.targets:
@@ -128,6 +142,8 @@ class Chooser:
                 names = self._versions_of(found, target)
                 yield None if names else self._choice(target, "unlisted")
                 wanted |= {(it, target.filename): target for it in names}
+            if not self._ask.undo and is_linked(project):
+                yield from self._with_other_tags(found, targets)
             whole = {name for name, filename in wanted if not filename or is_linked(project)}
             taken = list[_Taken]()
             for (name, filename), target in wanted.items():
@@ -136,6 +152,18 @@ class Chooser:
                 elif name not in whole:
                     yield self._take_named(found, name, target.filename, whole, taken)
             self._take(found, taken)
+
+    def _with_other_tags(self, found: _Project, targets: list[Target]) -> Rows:
+        """Whoever names a tag may not know that its image has others."""
+        if any(it.version is None for it in targets):
+            return
+        named = {it.version for it in targets}
+        for target in filter(is_tag, targets):
+            for image in self._versions_of(found, target):
+                others = sorted({*found.all_tags.get(image, ())} - named)
+                if others and image not in named and found.all[image].stored:
+                    why = f"its image also has the tags {', '.join(others)}: name those too"
+                    yield self._choice(target, "refused", f"{why}, or its digest {image}")
 
     def _versions_of(self, found: _Project, target: Target) -> list[str]:
         if target.version is None:
@@ -172,7 +200,8 @@ class Chooser:
                 return self._choice(target, "refused", f"the index {min(others)} has it")
             if name not in found.tags:
                 return None  # it goes with them
-        taken.append(_Taken(target, meant))
+        tags = ", ".join(sorted(found.all_tags.get(name, ())))
+        taken.append(_Taken(target, meant, note=tags and f"tagged {tags}"))
         return None
 
     # By count and age
@@ -182,24 +211,15 @@ class Chooser:
         keep, taken = self._ask.keep, list[_Taken]()
         if len(names) <= keep:
             return
-        dates = {name: max(it.published for it in found.all[name].stored) for name in names}
-        usable = {it for it in names if _is_usable(found.all[it])}
-        # Stopped versions do not count, or those that are kept might all be of no use.
-        newest = sorted((dates[it] for it in usable), reverse=True)[:keep]
-        if len(newest) < keep:
-            return
-        names = [it for it in names if not keep or dates[it] <= newest[-1]]
-        if keep:
-            tied = [it for it in names if dates[it] == newest[-1]]
-            if len(tied) > (count := newest.count(newest[-1])):
-                yield from self._read_log({found.named(it).prefix for it in tied}, newest[-1])
-                tied.sort(key=lambda it: self._order(found.named(it)), reverse=True)
-            last = [at for at, it in enumerate(tied) if it in usable][count - 1]
-            kept = {*tied[: last + 1]}
-            names = [it for it in names if it not in kept]
+        ranking = Ranking(found, names, partial(self._is_whole, found))
+        names = yield from ranking.superseded(keep, self._publishes)
+        defaults = ranking.defaults() if keep else set()
         latest = time.time() - self._ask.older_than if self._ask.older_than else float("inf")
-        for name in sorted((it for it in names if dates[it] < latest), key=dates.__getitem__):
-            if why := self._why_spared(found, name):
+        for name in (it for it in names if ranking.dates[it] < latest):
+            why = self._why_spared(found, name) or "a plain install takes it" * (name in defaults)
+            if not why and self._ask.older_than and (yield from self._is_back(found, name, latest)):
+                why = "it was put back in that time"
+            if why:
                 yield self._choice(found.named(name), "spared", why)
             else:
                 yield None
@@ -207,6 +227,24 @@ class Chooser:
                 unsure = found.leaf.upstream and not all(it.is_own for it in files)
                 taken.append(_Taken(found.named(name), files, unsure=unsure))
         self._take(found, taken)
+
+    def _is_whole(self, found: _Project, name: str) -> bool:
+        """Whether a restore has lost none of its bytes."""
+        if not self._has_losses:
+            return True
+        versions = [found.all[it] for it in found.closure(name)]
+        digests = [it for version in versions for file in version.stored for it in file.digests]
+        digests += (it for version in versions for it in version.links.parts)
+        return not any(is_lost(self._view, it) for it in digests)
+
+    def _is_back(self, found: _Project, name: str, since: float) -> Generator[None, None, bool]:
+        """Whether a deletion of it has ended since then. That leaves its date as it was."""
+        if not any(type(it.gone) is Deletion for it in found.all[name].stored):
+            return False
+        prefix = found.named(name).prefix
+        for acts in self._returns:
+            yield from acts.read({prefix}, since)
+        return any(it.by_prefix.get(prefix, Act()).time + 1 > since for it in self._returns)
 
     def _left_behind(self, found: _Project) -> Iterator[_Taken]:
         """Signatures that only a tag ties to a deleted image. They go at the prune after its own,
@@ -217,25 +255,6 @@ class Chooser:
             files = found.all[name].stored
             if is_due and files and str(found.named(name)) not in self._ask.spared:
                 yield _Taken(found.named(name), files, unsure=found.leaf.upstream)
-
-    def _read_log(self, prefixes: set[bytes], date: int) -> Iterator[None]:
-        """Dates are whole seconds, so the log says which of these was published last."""
-        waiting = prefixes - self._stored_in.keys()
-        while waiting and (row := next(self._log, None)):
-            yield None
-            for event in (it for it in self._view.at(row[1]) if isinstance(it, AuditEvent)):
-                for at in range(0, len(event.keys), KEY_BYTES):
-                    self._stored_in.setdefault(
-                        it := event.keys[at : at + RELEASE_BYTES], event.version
-                    )
-                    waiting.discard(it)
-                if event.time < date:
-                    return
-
-    def _order(self, version: Target) -> tuple[int, bool, Any]:
-        order = ecosystem(version.ecosystem).version_order(version.version or "")
-        stored_in = self._stored_in.get(version.prefix, 0)
-        return stored_in, order is not None, version.version if order is None else order
 
     def _why_spared(self, found: _Project, name: str) -> str:
         version = found.all[name]
@@ -248,7 +267,7 @@ class Chooser:
                 return "its upstream is no longer configured"
         files = (it for each in found.closure(name) for it in found.all[each].stored)
         if not self._served.isdisjoint(_hints(files)):
-            return "a mirror has served it in that time"
+            return "it was downloaded or installed in that time"
         return self._ask.spared.get(str(found.named(name)), "") if self._ask.spared else ""
 
     @cached_property
@@ -282,10 +301,8 @@ class Chooser:
                     others = (it for it in names if it.digest == file.digest and it not in going)
                     size += file.size * (not any(it.is_stored for it in others))
             hints = _hints([*each.files, *each.within]) if self._ask.older_than else []
-            version, files = self._view.version, len(each.files)
-            yield Choice(
-                str(each.target), "taken", "", version, files, size, hints, each.tagged, each.unsure
-            )
+            about = each.note, self._view.version, len(each.files), size, hints
+            yield Choice(str(each.target), "taken", *about, each.tagged, each.unsure)
 
 
 def _add_contents(found: _Project, taken: list[_Taken]) -> None:
@@ -303,11 +320,6 @@ def _add_contents(found: _Project, taken: list[_Taken]) -> None:
         each.within = [file for it in going for file in it.stored if file not in each.files]
         parts = (version_of(part) for it in going for part in it.links.parts if part not in needed)
         each.layers = [file for it in parts if it in found.all for file in found.all[it].stored]
-
-
-def _is_usable(version: Version) -> bool:
-    is_revoked = version.release and version.release.state is State.REVOKED
-    return not is_revoked and all(it.state is State.ALLOWED for it in version.stored)
 
 
 def _state_of(files: list[Entry]) -> str:

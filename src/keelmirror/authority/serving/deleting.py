@@ -59,6 +59,8 @@ async def save_deletions(
             is_proposed = rule and plan.setting(deleting.PROPOSED, str(step.target))
             awaits = is_proposed and not (step.op.undo or deleting.is_spared(plan, step, files))
             (outcome.awaiting if awaits else outcome.overtaken).append(at)
+        elif step.op.undo and deleting.is_beyond_undoing(plan, step):
+            outcome.overtaken.append(at)
         if pace.due():
             await pace.rest()
             plan = sequencer.plan()

@@ -17,6 +17,7 @@ from keelmirror.wire.installs import InstallRecord
 log = logging.getLogger(__name__)
 
 FORMAT = 1
+DAMAGED = "damaged.db"
 FAILURES = (OSError, sqlite3.Error)
 TRIMMED_SHARE = 16  # one in so many of the records goes, once they are over their budget
 ROWS_AT_ONCE = 1000  # in one statement, since a thread waits for the GIL after each
@@ -101,7 +102,7 @@ class InstallDatabase:
             except sqlite3.DatabaseError as error:
                 if is_damage(error):  # the next call starts another, whose first gap says so
                     log.error("setting aside the install records: %s", error)
-                    self.path.replace(self.path.with_name("damaged.db"))
+                    self.path.replace(self.path.with_name(DAMAGED))
                 raise
 
     def _connection(self, now: Moment) -> sqlite3.Connection:

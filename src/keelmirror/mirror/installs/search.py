@@ -192,6 +192,21 @@ def _add_matches(
     return has_room
 
 
+def installed(path: Path, criteria: list[Criterion], since: int) -> tuple[set[int], list[Gap]]:
+    """The positions of the criteria that any install since then has met, and the records' gaps."""
+    with closing(opened(path)) as db:
+        db.execute("BEGIN")
+        gaps = [Gap(*it) for it in db.execute("SELECT * FROM gaps")]
+        matcher = _Matcher(criteria, UNRESTRICTED)
+        used = "SELECT list FROM installs WHERE began >= ? AND NOT is_refusal"
+        names = {it for (it,) in db.execute(used, [since])}
+        for name, packed in db.execute("SELECT * FROM lists"):
+            if name in names:
+                with suppress(BadAnswer):  # its sender's own garbage, which names nothing
+                    matcher.among(packed)
+    return {it for _, met in matcher.found for it in met}, gaps
+
+
 def latest_whole(path: Path, places: list[int], upto: int) -> bytes:
     """As JSON, from one statement, so that a thread can wait for it without the GIL."""
     with closing(opened(path)) as db:

@@ -18,12 +18,12 @@ from keelmirror.mirror.access.census import CensusTaker
 from keelmirror.mirror.access.gateways import add_gateway_routes
 from keelmirror.mirror.access.log import AccessLog
 from keelmirror.mirror.access.machine_names import MachineNamer
-from keelmirror.mirror.access.served import ServedHandler
 from keelmirror.mirror.access.who import WhoHandler
 from keelmirror.mirror.fill.repair import serve_holdings
 from keelmirror.mirror.fill.supply import FillRequests, MirrorSupply
 from keelmirror.mirror.installs.query import InstallQueryHandler
 from keelmirror.mirror.installs.recorder import InstallRecorder
+from keelmirror.mirror.installs.served import ServedHandler
 from keelmirror.mirror.owners import Owners
 from keelmirror.mirror.serve.admission import Admission
 from keelmirror.mirror.serve.announcing import serve_announce
@@ -137,7 +137,6 @@ class Front:
             WhoHandler(signed_catalog, access_log).serve,
             always=True,
         )
-        server.route("POST", SERVED, None, ServedHandler(signed_catalog, access_log).serve)
         server.route("POST", incidents.LOG, "audit", partial(serve_log, signed_catalog))
         freshness = Freshness(signed_catalog, lambda: self.resumed)
         service.add_routes(server, "read", guard=lambda it: admission.guard(freshness.guard(it)))
@@ -150,6 +149,8 @@ class Front:
         add_search_route(server)
         self.installs = InstallRecorder(server, caller, self.has_queue)
         InstallQueryHandler(server, access_log, census, self.installs.database.path)
+        served = ServedHandler(signed_catalog, access_log, self.installs.database.path)
+        server.route("POST", SERVED, None, served.serve)
 
     async def flush(self) -> bool:
         """Returns whether all downloads and reports so far are written, or counted as lost."""
