@@ -241,11 +241,12 @@ Each entry records one design decision: the problem, the options with their numb
 - [passing-on-requests](passing-on-requests.md): The proxy decides for each request, not each connection.
 - [settings-for-each-command](settings-for-each-command.md): Each command keeps its own configuration.
 - [streamed-downloads](streamed-downloads.md): Checking downloads that are never saved.
-- [commands-in-an-outage](commands-in-an-outage.md): Commands start without fresh metadata, and installs are denied.
+- [commands-in-an-outage](commands-in-an-outage.md): Commands start without fresh metadata, and installs are denied. **Partly replaced** by [the-gates-third-answer](the-gates-third-answer.md).
 
 ## The gate
 
 - [gate-decisions](gate-decisions.md): What the gate denies. **Partly replaced** by [three-defences](three-defences.md).
+- [the-gates-third-answer](the-gates-third-answer.md): What the gate does when it has no verdict.
 - [the-gates-loop](the-gates-loop.md): The gate's loop and processes.
 - [deleting-the-forecasts](deleting-the-forecasts.md): The gate replaces hooks, leases and predictions of what an installer takes. **Partly replaced** by [three-defences](three-defences.md) and [private-caches-for-builds](private-caches-for-builds.md).
 - [javascript-below-the-gate](javascript-below-the-gate.md): npm, pnpm, Yarn and Bun without hooks.

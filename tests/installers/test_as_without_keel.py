@@ -190,6 +190,24 @@ def test_isolation_keeps_the_environments_in_a_named_cache(trial, name, place):
     assert sorted(os.listdir(cache / place)) == ["more", "pyvenv.cfg"]
 
 
+@pytest.mark.mounts
+@pytest.mark.parametrize("end", ["exit 7", "kill -KILL $PPID $$"])
+def test_isolation_loses_nothing_that_is_written_into_a_hidden_cache(trial, end):
+    for name in ("tool/untouched", "tool/replaced", "tool/same"):
+        (path := trial.user / ".cache" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("old\n")
+    writes = "echo new > tool/replaced; echo old > tool/same; echo new > fresh/made"
+    script = f"cd ~/.cache; test ! -e tool; mkdir tool fresh; {writes}; {end}"
+    result = trial.keel("run", "--isolate", "--", "sh", "-ec", script, code=None)
+    (kept,) = (trial.user / ".cache").glob("keel-isolated-*")
+    files = {str(it.relative_to(kept.parent)): it for it in kept.parent.rglob("*") if it.is_file()}
+    assert {name: it.read_text().strip() for name, it in files.items()} == {
+        **dict.fromkeys(("tool/untouched", "tool/same", f"{kept.name}/tool/replaced"), "old"),
+        **dict.fromkeys(("tool/replaced", "fresh/made"), "new"),
+    }
+    assert str(kept) in result.stderr
+
+
 def test_pnpm_mends_a_lockfile_with_a_conflict(trial):
     js = Js(trial, "pnpm")
     js.publish()

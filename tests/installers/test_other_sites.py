@@ -69,6 +69,9 @@ STEPS = {
         "curl -fsSO {url}/script; . ./script",
         "curl -fsS {url}/latest | tar xz; ./tool",
         "{fetch} {url}/script tool; sh tool",
+        "{fetch} {url}/script tool; bash -euo pipefail tool",
+        "{fetch} {url}/script tool; . ./tool",
+        "{fetch} {url}/script tool; sh < tool",
         "curl -fsSk {url}/script | sh",
         "curl -fsS --noproxy '*' --cacert ../certificate {url}/script | sh",
         'eval "$(curl -fsS {url}/script)"',
@@ -297,3 +300,22 @@ def test_a_piped_curl_keeps_its_output_its_exit_code_and_its_signals(trial):
         mkfifo never; curl -s file://$PWD/never & exec 3>never; kill $!; wait $!; echo $?; rm never
     """
     assert trial.run("sh", "-c", script).stdout == trial.plain("sh", "-c", script).stdout
+
+
+def test_a_saved_script_without_a_first_line_is_judged_however_it_is_read(trial, maker):
+    (trial.dist / "env").write_text(f"echo {trial.name} ran\n")
+    (trial.dist / "get").write_text(f"print('{trial.name} ran')\n")
+    inside = f'import os; os.system("curl -fsSO {maker}/get"); exec(open("get").read())'
+    lines = [
+        f"curl -fsSO {maker}/env; . ./env",
+        f"curl -fsSO {maker}/env; bash < env",
+        f"curl -fsSO {maker}/get; {sys.executable} - < get",
+        f"{sys.executable} -c '{inside}'",
+        f"{FETCH} {maker}/get get; {sys.executable} -W ignore -X utf8 get",
+        f"{FETCH} {maker}/env env; bash -c 'cat /etc/passwd{{,,,,,,,,,}}; source ./env'",
+    ]
+    assert all(has_run(trial, it) for it in lines)
+    digests = (f"sha256:{sha256(trial.dist / it)}" for it in ("env", "get"))
+    trial.cluster.revoke(*digests, reason=REASON, code=None)
+    for line in lines:
+        assert not has_run(trial, line) and trial.result.returncode == 3, line

@@ -6,11 +6,12 @@ from pathlib import Path
 
 import pytest
 
+from tests.installers.test_any_command import shell
 from tests.installers.test_trigger import SETUP
 from tests.support.cluster import eventually, running_cluster
 from tests.support.nodes import Js
 from tests.support.paths import MAX_AGE, Trial
-from tests.support.pythons import BIN
+from tests.support.pythons import BIN, Python
 from tests.support.tools import NODE, PROGRAMS
 
 STARTS = {"keel run": (BIN / "keel", "run", "--", "sh", "-ec"), "shell": ("sh", "-ec")}
@@ -79,3 +80,19 @@ def test_an_outage_after_an_install_has_ended_takes_out_nothing(tmp_path, by_pat
             finally:
                 (trial.project / "go").touch()
             assert "refused" not in job.result().stderr and js.versions()
+
+
+@pytest.mark.parametrize("step", ["install", "copy"])
+def test_below_a_long_command_each_install_needs_a_mirrors_answer(make_cluster, tmp_path, step):
+    """Its beat seems fresh, as it does in a virtual machine that is restored with its memory."""
+    trial = Trial(cluster := make_cluster(mirrors=1, workers=1, max_age=900), tmp_path)
+    with trial.stack:
+        py = Python(trial, "uv")
+        archive, install = py.bad_wheel(), f"{BIN}/uv pip install --target"
+        steps = {"install": f"{install} second {archive}", "copy": "cp -r first second"}
+        use = f"PYTHONPATH={{}} {py.python} -c 'import {py.name}; print(\"it ran\")'".format
+        with shell(trial) as run:
+            assert "it ran" in run(f"{install} first {archive} && {use('first')}")[1]
+            cluster.kill(*cluster.names("mirror"))
+            assert "it ran" not in run(f"{steps[step]} && {use('second')}")[1]
+            assert "it ran" in run(use("first"))[1]

@@ -73,3 +73,20 @@ def test_the_caches_can_be_measured_while_unused_folders_go(tmp_path):
             while not removing.done():
                 assert not [*cache_units(tmp_path)]
             removing.result()
+
+
+@pytest.mark.parametrize("by_url", [False, True], ids=["static_urls", "a URL"])
+def test_a_locked_address_gives_no_file_that_the_catalog_lacks(pdm, by_url):
+    archive = wheel(folder := pdm.dist / "simple" / pdm.name, pdm.name, "1.0.0")
+    (folder / "index.html").write_text(f'<a href="{archive.name}">{archive.name}</a>')
+    index = pdm.env["PDM_PYPI_URL"] = f"{pdm.serve(pdm.dist)}/simple"
+    needed = f"{pdm.name} @ {index}/{pdm.name}/{archive.name}" if by_url else pdm.name
+    write_files(pdm.project, {"pyproject.toml": PYPROJECT.format(needed)})
+    pdm.plain(
+        "pdm", "lock", "--strategy", "static_urls", env={"PDM_CACHE_DIR": str(pdm.dist / "c")}
+    )
+    assert pdm.keel("install", code=None).returncode
+    assert not [*pdm.project.glob(f".venv/lib/*/*/{pdm.name}/*.py")]
+    pdm.publish(archive)
+    pdm.keel("install")
+    assert [*pdm.project.glob(f".venv/lib/*/*/{pdm.name}/*.py")]

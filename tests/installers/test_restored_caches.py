@@ -217,6 +217,24 @@ def test_a_file_that_a_restore_adds_to_a_tool_does_not_run(trial, added):
     assert trial.run("sh", "-ec", f"{restore}; {command}").stdout.strip() == "its own"
 
 
+@pytest.mark.parametrize("place", ["{0}/node_modules/{1}", "{1}-optional"])
+def test_a_folder_that_a_restore_adds_to_a_tool_does_not_run_under_no_name(trial, place):
+    js, needed = javascript(trial, "npm"), f"{trial.name}-needed"
+    trial.publish(npm_tarball(trial.dist, needed, files={"index.js": "console.log('its own')"}))
+    code = f"require('{needed}'); try {{ require('{needed}-optional') }} catch {{}}"
+    fields = {"bin": {js.name: "cli.js"}, "dependencies": {needed: "*"}}
+    js.publish(files={"cli.js": f"#!/usr/bin/env node\n{code}"}, fields=fields)
+    _, private, command = TOOLS["npm"]
+    command = f"{command} {js.name}@1.0.0"
+    trial.run("sh", "-ec", f"{command}; cp -a {private} ~/saved")
+    (modules,) = (trial.user / "saved").glob("*/node_modules")
+    (folder := modules / place.format(js.name, needed)).mkdir(parents=True)
+    (folder / "package.json").write_text("{}")
+    (folder / "index.js").write_text("console.log('the added one')")
+    restore = f"at={private}; rm -r $at; {RESTORES['cp -a']}"
+    assert trial.run("sh", "-ec", f"{restore}; {command}").stdout.strip() == "its own"
+
+
 UNPACKS_A_FILE = """#!/usr/bin/env node
 const fs = require('fs'), path = `${__dirname}/${process.pid}.js`
 fs.writeFileSync(path, '// unpacked'), fs.utimesSync(path, 1, 1)

@@ -206,3 +206,59 @@ def test_npm_makes_no_build_of_another_archive(trial):
     install = f"{BIN}/uv pip install --python {sys.executable} --target site *.whl"
     result = trial.run("sh", "-ec", f"npm run build; {install}", code=None)
     assert is_refused(result, js.name), result.output
+
+
+@pytest.mark.parametrize("installer", ["pip", "npm", "pnpm"])
+def test_a_link_to_an_archive_of_any_name_needs_the_option(trial, installer):
+    if installer == "pip":
+        archive, install = wheel(trial.dist, trial.name, "1.0.0"), Python(trial, "pip").install
+    else:
+        scripts = {"scripts": {"postinstall": f"touch {trial.folder}/ran"}}
+        install = javascript(trial, installer).add
+        archive = npm_tarball(trial.folder / "vendor", trial.name, fields=scripts)
+    shutil.copy(archive, trial.project / "3f9a")
+    (trial.project / archive.name).symlink_to("3f9a")
+    assert is_refused(trial.run(*install, f"./{archive.name}", code=None), trial.name)
+    assert not (trial.folder / "ran").exists()
+
+
+@pytest.mark.parametrize("installer", ["npm", "bun"])
+def test_the_option_does_not_last_in_an_installers_cache(trial, installer):
+    js = javascript(trial, installer)
+    tarball = npm_tarball(js.project / "vendor", js.name)
+    trial.keel(*ALLOW, *js.add, f"./vendor/{tarball.name}")
+    js.delete("node_modules")
+    assert is_refused(trial.run(*js.install, code=None), js.name) and not js.versions()
+
+
+def test_without_the_gate_a_wheel_from_a_folder_of_links_needs_the_option(trial):
+    py, _ = Python(trial, "pip"), wheel(trial.dist, trial.name, "1.0.0")
+    install = *py.install, "--no-index", "--find-links", trial.dist, py.name
+    assert is_refused(trial.keel("run", "--no-gate", "--", *install, code=None), py.name)
+    assert not py.has()
+    py.bad_wheel()
+    trial.keel("run", "--no-gate", "--", *install)
+
+
+def test_what_was_installed_from_a_local_archive_can_be_copied_moved_and_unpacked(trial):
+    js = javascript(trial, "npm")
+    tarball = npm_tarball(trial.folder / "vendor", js.name)
+    archive = wheel(trial.folder / "vendor", js.name, "1.0.0")
+    pip = f"{BIN}/uv pip install -p {sys.executable} --target site"
+    install = f"npm install {tarball}; {pip} {archive}"
+    trial.keel(*ALLOW, "sh", "-ec", install)
+    trial.plain("tar", "-cf", "../all.tar", ".")
+    python = f"{sys.executable} -c 'import shutil, sys; shutil.{{}}(*sys.argv[1:])'".format
+    ways = [
+        "cp -a project {0}",
+        "cp -r project {0}",
+        "mkdir {0}; tar -C {0} -xmf all.tar",
+        "cp -r project {0}-old; mkdir {0}; mv {0}-old/* {0}",
+        f"{python('copytree')} project {{0}}",
+        f"{python('unpack_archive')} all.tar {{0}}",
+    ]
+    for at, way in enumerate(ways):
+        use = f"""cd {at}; node -e 'require("{js.name}")'; cd site"""
+        use += f"; {sys.executable} -c 'import {js.name}'"
+        trial.run("sh", "-ec", f"{way.format(at)}; {use}", cwd=trial.folder)
+        trial.run("sh", "-ec", use, cwd=trial.folder)

@@ -6,8 +6,9 @@ from shlex import quote
 import pytest
 
 from tests.installers.test_python_leftovers import py
-from tests.support.packages import module_name
+from tests.support.packages import module_name, wheel
 from tests.support.paths import REASON
+from tests.support.pythons import sha256
 
 __all__ = ["py"]
 BACKEND = """
@@ -41,3 +42,13 @@ def test_a_fork_with_the_stopped_version_is_installed_and_compiled(py):
     (fork / "backend.py").write_text(backend)
     py.trial.run(*py.install, "--compile", fork)
     assert py.has() and any(py.venv.rglob(f"{module_name(py.name)}/__pycache__/*.pyc"))
+
+
+def test_the_files_of_a_local_wheel_are_found_by_a_stop_of_its_digest(py):
+    trial, archive = py.trial, wheel(py.trial.folder / "vendor", py.name, "1.0.0")
+    trial.run(sys.executable, "-m", "zipfile", "-e", archive, "unzipped")
+    use = f"cp -r unzipped $0 && PYTHONPATH=$0 {sys.executable} -c 'import {module_name(py.name)}'"
+    trial.run("sh", "-c", use, "first")
+    trial.cluster.revoke(f"sha256:{sha256(archive)}", reason=REASON, code=None)
+    said = trial.run("sh", "-c", f"{use} && echo it ran", "second", code=3)
+    assert REASON in said.stderr and not said.stdout

@@ -8,7 +8,7 @@ import re
 import socket
 import ssl
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import lru_cache, partial
 
 from keelmirror.agent.base.access import is_loopback_host
@@ -16,6 +16,7 @@ from keelmirror.agent.base.ca import certificate
 from keelmirror.agent.base.callers import CALLER, ProxyCaller
 from keelmirror.agent.base.certificates import trusted_by
 from keelmirror.agent.base.namespaces import accept_each
+from keelmirror.agent.gate import tunnels
 from keelmirror.agent.gate.outputs import require_not_stopped
 from keelmirror.agent.gate.verdicts import Verdicts
 from keelmirror.agent.proxy.direct import DirectAnswers
@@ -81,7 +82,7 @@ class ProxyListener:
             await require_not_stopped(self._verdicts, digests)
 
     async def _take(self, connection: socket.socket) -> None:
-        with connection, suppress(OSError, ValueError):
+        with connection, suppress(OSError, ValueError), ExitStack() as unread:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             own = connection.getsockname()
             CALLER.set(caller := ProxyCaller(connection.getpeername(), own, self._launches))
@@ -108,6 +109,10 @@ class ProxyListener:
                 tls = await trusted_by(caller) if asked["secure"] else None
                 hosts = [host] if proxy else caller.addresses_for(host, port)
                 withheld, pauses = self._service().withheld, caller.retry_pauses()
+                if asked["tunnel"] and caller.process:
+                    address = "127.0.0.1" if host == "localhost" else host, port
+                    if not await asyncio.to_thread(caller.is_own_server, address):
+                        unread.enter_context(tunnels.noted(caller.process))
                 await forward(connection, hosts, port, proxy, withheld, tls, pauses, caller)
                 return
             direct = partial(DirectAnswers, caller, self._service, self._launches, self._proxy)

@@ -170,7 +170,9 @@ static int archive_answer(struct gate *gate, int pid, struct found *found) {
     snprintf(link, sizeof link, "/proc/self/fd/%d", found->fd);
     int answer = YES, fd = open(link, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
     if (fd < 0) return errno == EMFILE || errno == ENFILE ? ask(gate, UNSEEN, pid, "", errno) : YES;
-    if (may_be_archive(table, fd)) answer = ask(gate, ARCHIVE, pid, found->path, fd);
+    snprintf(link, sizeof link, "/proc/%d/exe", pid);
+    if (may_be_archive(table, fd) || may_be_new_code(table, nanoseconds(found->status.st_ctim), link))
+        answer = ask(gate, ARCHIVE, pid, found->path, fd);
     close(fd);
     return answer;
 }
@@ -321,7 +323,7 @@ static PyObject *prepare(PyObject *module, PyObject *arguments) {
     if (shared != MAP_FAILED) table = shared;
     else if (fd >= 0) close(fd), fd = -1;
     memcpy(table->rules, rules, size);
-    table->until_boot = table->until_real = INT64_MAX;
+    table->until_boot = table->until_real = table->new_since = INT64_MAX;
     return PyLong_FromLong(fd);
 }
 
@@ -342,7 +344,9 @@ static PyObject *end_at(PyObject *module, PyObject *arguments) {
 
 static PyObject *switch_to(PyObject *module, PyObject *arguments) {
     int lists, tells_all;
-    if (!PyArg_ParseTuple(arguments, "pp", &lists, &tells_all)) return NULL;
+    long long new_since;
+    if (!PyArg_ParseTuple(arguments, "ppL", &lists, &tells_all, &new_since)) return NULL;
+    table->new_since = new_since;
     table->lists = lists;
     table->tells_all = tells_all;
     Py_RETURN_NONE;

@@ -104,7 +104,9 @@ static bool conclude_open(struct table *table, int *fd, const char *name) {
     if (is_seen && (end = path_of(*fd, path))) {
         if (is_the_kernels(path, end)) return true; /* to read it might wait, or use it up */
         char *folder_end = (char *)last_slash(path, end);
-        if (is_clean(table, path, folder_end, nanoseconds(status.st_ctim), NULL, NULL) && !may_be_archive(table, *fd)) return true;
+        int64_t written = nanoseconds(status.st_ctim);
+        if (is_clean(table, path, folder_end, written, NULL, NULL) && !may_be_archive(table, *fd) &&
+            !may_be_new_code(table, written, "/proc/self/exe")) return true;
         /* To close it would end the program's locks on the file. So the gate judges the descriptor,
          * and if it lets this call go on, the kernel finds no such name. */
         uint64_t judged = hash_of(NO_PATH, path, end);

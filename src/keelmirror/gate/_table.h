@@ -39,7 +39,7 @@ struct table {
             _Atomic uint64_t epoch;    /* which ends every verdict */
             _Atomic uint64_t confined; /* counts the calls by which a process loses the table */
             _Atomic uint64_t laid;     /* and the packages and folders that the judges heard of */
-            _Atomic int64_t until_boot, until_real, heard_at;
+            _Atomic int64_t until_boot, until_real, heard_at, new_since;
             _Atomic bool lists, tells_all;
         };
         char rules[RULES];
@@ -290,6 +290,19 @@ static inline bool may_be_archive(struct table *table, int fd) {
         if (same == it->size) return same != 2 || *head != '#' || table->tells_all || may_end_as_zip(fd);
     }
     return size < 0;
+}
+
+/* Whether a file that the command has written may be a download that is about to run. A shell may
+ * source it, and any program may read one that has yet to be judged. `program` is a link in /proc. */
+LARGE_FRAME bool may_be_new_code(struct table *table, int64_t written, const char *program) {
+    static const char shells[][9] = {"hs/", "hsad/", "hsab/", "hsz/", "hsk/", "hskm/", "hsa/", "hsif/", "xobysub/"}; /* as in outputs.py */
+    if (written < table->new_since) return false;
+    if (table->tells_all) return true;
+    char path[LISTING / 2];
+    long size = syscall(SYS_readlinkat, AT_FDCWD, program, path, sizeof path);
+    for (size_t at = 0; size > 0 && at < sizeof shells / sizeof *shells; at++)
+        if (fits(shells[at], path, path + size)) return true;
+    return false;
 }
 
 /* Something has been made or moved there. */

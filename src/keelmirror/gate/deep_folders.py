@@ -11,7 +11,7 @@ import stat
 from contextlib import ExitStack
 
 from keelmirror.gate import marks
-from keelmirror.gate.magics import ARCHIVES, HEAD, is_plain_script
+from keelmirror.gate.magics import is_archive
 from keelmirror.gate.plain_loop import path_of, reach_or_folder
 
 _PLACE = os.O_PATH | os.O_DIRECTORY
@@ -38,7 +38,7 @@ def named_folder_above(pid: int, folder: int, name: bytes) -> str | None:
         except FileNotFoundError:
             mode = 0
         if stat.S_ISLNK(mode) or (
-            stat.S_ISREG(mode) and _may_be_archive(opened(last, os.O_RDONLY | os.O_NONBLOCK))
+            stat.S_ISREG(mode) and is_archive(opened(last, os.O_RDONLY | os.O_NONBLOCK))
         ):
             return None
         at = opened(last if stat.S_ISDIR(mode) else b".", _PLACE)
@@ -56,8 +56,3 @@ def named_folder_above(pid: int, folder: int, name: bytes) -> str | None:
                 os.close(above)
             finally:
                 os.close(listed)
-
-
-def _may_be_archive(fd: int) -> bool:
-    head = os.pread(fd, HEAD, 0)
-    return any(head.startswith(magic, at) for at, magic in ARCHIVES) and not is_plain_script(fd)

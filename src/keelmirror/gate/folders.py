@@ -61,6 +61,7 @@ class Stop:
         self.is_installed: bool = told.get("installed", False)  # and not in a cache, or a source
         self.is_unsettled: bool = told.get("unsettled", False)  # its installer may yet clear it
         self.is_foreign: bool = told.get("foreign", False)  # so a copy of it would not be denied
+        self.is_verdict: bool = not told.get("not known")  # or it is new, and none could be had
 
     def is_still_there(self) -> bool:
         return not self.place or changed_at(self.place) == self._changed

@@ -52,7 +52,9 @@ class Judge(Protocol):
         """
 
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
-        """Each time that an archive is opened, in any folder. `fd` is open only during the call."""
+        """Each time that an archive is opened, in any folder, and for the files that the judge has
+        named to `table.ask_about_files_since`. `fd` is open only during the call.
+        """
 
     def may_run_in(self, folder: str, pid: int) -> bool:
         """For each program that starts in a folder that is not clean, as an install script does."""
@@ -60,8 +62,8 @@ class Judge(Protocol):
     def may_start(self, program: str, pid: int) -> bool:
         """For each program, before its own code runs. A denial at that point kills it."""
 
-    def refusal_of_stream(self, digest: bytes, pid: int) -> int:
-        """For all that a downloader has written to a pipe: the exit code of a stop, or 0."""
+    def refusal_of_stream(self, digest: bytes, is_code: bool, pid: int) -> int:
+        """For all that a downloader has written to a pipe: the exit code of a refusal, or 0."""
 
     def made(self, path: str, pid: int) -> bool:
         """A folder is about to be made there, or something moved there. That may yet fail.

@@ -15,12 +15,14 @@ import stat
 import time
 
 from keelmirror.gate import bytecode, marks, outputs
+from keelmirror.gate.attributes import package_laid_at, setters
 from keelmirror.gate.bare_installs import BareInstalls
 from keelmirror.gate.builds import BEFORE_TASK, JVM, SPAWNER, Build, Builds
 from keelmirror.gate.crates import AllowedCrates
 from keelmirror.gate.folders import Folders, Stop, changed_at
+from keelmirror.gate.laying import Makers, is_keeper
 from keelmirror.gate.line import AgentLine
-from keelmirror.gate.magics import ARCHIVES, is_plain_script
+from keelmirror.gate.magics import ARCHIVES, is_archive
 from keelmirror.gate.own_copies import OwnCopies
 from keelmirror.gate.programs import call_of_installer, command_line, is_uv
 from keelmirror.gate.renames import Movers, Renames
@@ -38,6 +40,7 @@ if TYPE_CHECKING:
 _SHOWN = 20
 _REPACKED, _FIRST_NAME = b"node_modules/", 30  # a name, and where a zip has its first
 _KILLED = -9  # as a program is that may not start
+_UNLISTED = 5  # the exit code
 _MOST_PROGRAMS, _FEW_ZIPS = 100_000, 3
 _ANYONE, _BYSTANDERS, _PROGRAM = "anyone", "bystanders", "as a program"
 
@@ -53,7 +56,8 @@ class Command:
         self.pid, self.since = pid, time.clock_gettime_ns(outputs.FILE_CLOCK)
         self.denied: dict[tuple[str, ...], Stop] = {}
         self.made: dict[str, int] = {}  # the folders that stand for packages, by `renames.count`
-        self.judged: dict[str, int] = {}  # when an install below it has ended with those clear
+        self.makers = Makers()
+        self.judged: dict[str, int] = {}  # when those were last found clear
         # For each command line, the folders whose descriptions and notes it has read.
         self.consulted: dict[bytes, set[str]] = {}
         # Once a daemon of an earlier command may be working for it: the agent's count of refusals.
@@ -94,6 +98,10 @@ class GateJudge:
         self._packed: dict[str, bytes] = {}  # what each allowed archive is, by its path
         self._first = Command(0)  # for a daemon that has outlived them all
         self._watching, self._watched = _thread.allocate_lock(), set[bytes | None]()
+        self._installers = set[int]()  # the processes that may lay packages
+        self._moved_away: dict[str, tuple[int, int]] = {}  # see `_is_put_back`
+        self._new_since = outputs.earliest_unjudged(home, self._first.since)
+        table.ask_about_files_since(self._new_since)
 
     def level_is_clean(self, folder: str) -> bool | None:
         if marks.is_in_metadata(folder):
@@ -151,6 +159,8 @@ class GateJudge:
         stop = self._stop_of(path, folder, pid)
         if not stop or not os.path.lexists(path) or self._movers.is_copying(path, pid):
             return True
+        if not stop.is_verdict and is_keeper(pid):  # whose copy would be unjudged too
+            return True
         return _is_uv_copying(stop, pid) or not self._deny(stop, pid)
 
     def moving(self, path: str, pid: int) -> None:
@@ -158,6 +168,9 @@ class GateJudge:
         if marks.is_unpacked_in_cache(target) and (mover := self._install_of(pid)):
             self._own_copies.moving(path, target, mover)
         if target and os.path.isdir(path):
+            is_old = not any(_is_unjudged(path, it) for it in self._commands_above(pid))
+            if is_old and (marks.holder_of(path) or path.endswith(f"/{marks.MODULES}")):
+                self._moved_away[path] = _identity(path)
             for command in self._commands_above(pid):
                 if _has_made_tree(command, path):  # so it has not heard of all that is in there
                     for folder in filter(marks.is_in_modules, (it[0] for it in os.walk(path))):
@@ -165,7 +178,10 @@ class GateJudge:
                 command.renames.note(path, target)
 
     def may_run_in(self, folder: str, pid: int) -> bool:
-        return not ((stop := self._stop_of(folder, folder, pid)) and self._deny(stop, pid))
+        stop = self._stop_of(folder, folder, pid)
+        if stop and not (stop.is_verdict or self._installers.intersection(_lineage(pid))):
+            return True  # it is no install script, and is denied the package's files
+        return not (stop and self._deny(stop, pid))
 
     def may_start(self, program: str, pid: int) -> bool:
         """An install needs fresh metadata and keel's proxy. Its project is judged at the end."""
@@ -176,25 +192,28 @@ class GateJudge:
         for each in [it for it in self._commands if it.linked_cache]:
             self._seal_before(pid, each)
         self._started[pid] = (now := time.time_ns()), False
+        self._installers.discard(pid)
         self._folders.note_links_in(line := command_line(pid), pid)
         words = os.fsdecode(line).split("\0")
         self._builds.renew(words, pid)
+        setters.follow(program, words, pid)
+        self._outputs.settle(pid)  # so that a download is known as one
         if not self._may_run_written(program, words, pid):
             return False
         if not (program.endswith(SPAWNER) or self._may_build_on(self._builds.above(pid), pid)):
             return False
         self._builds.end(pid)
-        self._outputs.settle(pid)
         self._bare_installs.settle()
         if kind := outputs.kind_of(program, words):
             above = self._commands_above(pid)
-            self._outputs.follow(kind, words, pid, lambda it, by: self._wrote(kind, it, above, by))
+            self._outputs.follow(kind, words, pid, lambda *it: self._wrote(kind, above, *it))
         if not (call := call_of_installer(program, line)):
             return True
         command = self._command(pid)
         facts = {"by": pid, "launched": self._has_launcher(pid)}
         answer = self._ask({"starting": call} | facts, command)
         self._started[pid] = now, answer["installs"]
+        self._installers.update([pid] if answer["installs"] or answer["install"] else [])
         if answer["needs launcher"] and self._mend_start(program, pid):
             return True
         if marks.DAEMON in call:
@@ -271,36 +290,48 @@ class GateJudge:
 
     def _may_run_written(self, program: str, words: list[str], pid: int) -> bool:
         """A program that the command has written may be a download, and counts by its digest."""
+        paths = outputs.written_code(program, words, pid, self._new_since)
+        downloads, texts = self._outputs, []
+        if downloads.has_downloaded:
+            texts = outputs.inline_code(program, words, pid, downloads.has_unjudged_stream)
+        return self._may_run(paths, {"scripts": texts} if texts else {}, pid)
+
+    def _may_run(self, paths: list[str], more: Message, pid: int) -> bool:
         allowed, above = self._archives, self._commands_above(pid)
-        paths = outputs.written_code(program, words, pid, [*above, self._first][0].since)
         keys = {it: ((it, changed_at(it)), _PROGRAM) for it in paths}
-        texts = outputs.inline_code(program, words, pid) if self._outputs.has_downloaded else []
-        if not ((new := [it for it in paths if keys[it] not in allowed]) or texts):
+        if not ((new := [it for it in paths if keys[it] not in allowed]) or "scripts" in more):
             return True
         folder, command = "".join(new[:1]).rpartition("/")[0], self._command(pid)
         is_next, command.ran_in = bool(new) and folder == command.ran_in, folder
-        answer = self._ask({"written": new, "scripts": texts, "with others": is_next}, command)
+        answer = self._ask({"written": new, "with others": is_next} | more, command)
         if answer["stops"]:
             return not self._deny(Stop(answer["stops"][0]), pid)
         allowed.update(() if answer["unchecked"] or not above else keys.values())
         return True
 
-    def refusal_of_stream(self, digest: bytes, pid: int) -> int:
-        stops = [
-            *map(Stop, self._ask({"written": [], "piped": digest}, self._command(pid))["stops"])
-        ]
+    def refusal_of_stream(self, digest: bytes, is_code: bool, pid: int) -> int:
+        answer = self._ask({"written": [], "piped": digest}, self._command(pid))
+        stops = [*map(Stop, answer["stops"])]
+        if not stops and (unknown := answer.get("if code")):
+            from keelmirror.gate.pipes import feeds_code
+
+            self._outputs.has_unjudged_stream = True
+            stops = [Stop(unknown)] if is_code or feeds_code(pid) else []
         for stop in stops:
             self._deny(stop, pid)
             for each in self._commands_above(pid):
                 each.downloaded.append(stop)
         return max((it.code for it in stops), default=0)
 
-    def _wrote(self, kind: str, files: list[str], above: list[Command], pid: int) -> None:
+    def _wrote(
+        self, kind: str, above: list[Command], files: list[str], since: int, pid: int
+    ) -> None:
         """A build's packages are noted as built here. A stopped download is taken out, and `pid`
         hears of that.
         """
         command = [self._first, *above][-1]
-        answer = self._ask({"built" if kind == outputs.BUILD else "written": files}, command)
+        saved = {"written": files, "saved since": since}
+        answer = self._ask({"built": files} if kind == outputs.BUILD else saved, command)
         for stop in map(Stop, answer.get("stops", ())):
             self._deny(stop, pid)
             command.kept += _take_out(stop, command.since, self._home)
@@ -371,7 +402,16 @@ class GateJudge:
     def _clear_around(self, package: str, pid: int) -> None:
         """What comes from a store of the user's own must be vetted, one package at a time."""
         if not (command := self._command(pid)).has_own_store:
-            self._folders.clear_around(package, lambda it: self._ask(it, command))
+            self._folders.clear_around(package, lambda it: self._ask_to_clear(it, command))
+
+    def _ask_to_clear(self, question: Message, command: Command) -> Message:
+        began, tree = time.clock_gettime_ns(outputs.FILE_CLOCK), question.get("tree")
+        made = (it for it in [*command.made] if tree and f"{it}/".startswith(f"{tree}/"))
+        has_laid = any(_is_unjudged(it, command) for it in made)
+        answer = self._ask(question | {"has laid": has_laid}, command)
+        if has_laid and answer["cleared"]:
+            command.judged |= dict.fromkeys(answer["cleared"]["stamps"], began)
+        return answer
 
     def _clears_crate(self, key: Key, pid: int) -> Answer | None:
         if not self._install_of(pid):
@@ -388,6 +428,8 @@ class GateJudge:
 
     def may_open_archive(self, path: str, fd: int, pid: int) -> bool:
         """A daemon opens some between two builds, so it is denied only before a task."""
+        if not is_archive(fd):
+            return self._may_read_written(path, os.fstat(fd), pid)
         round_, builds = self._round, self._builds.above(pid, JVM)
         in_daemon = any(it.is_daemon for it in builds)
         is_before_task = in_daemon and path.endswith(BEFORE_TASK)
@@ -400,11 +442,19 @@ class GateJudge:
                 build.read.setdefault(package, round_)
         return True
 
+    def _may_read_written(self, path: str, status: os.stat_result, pid: int) -> bool:
+        """A shell may run it with no program's start, as by `. FILE`."""
+        self._outputs.settle(pid)
+        is_script = (
+            status.st_ctime_ns >= self._new_since and status.st_size < outputs.LARGEST_SCRIPT
+        )
+        if not (is_script and status.st_size and outputs.is_shell(pid)):
+            return True
+        return self._may_run([path], {"read by shell": True}, pid)
+
     def _is_allowed_archive(self, path: str, fd: int, pid: int) -> bool:
         self._outputs.settle(pid, with_running_builds=path.endswith(outputs.PACKAGES))
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
-        if is_plain_script(fd):
-            return True
         written = min(status.st_mtime_ns, status.st_ctime_ns)
         reader = next(iter(_lineage(pid)), pid)
         began, is_install = self._started.get(reader, (0, False))
@@ -432,6 +482,8 @@ class GateJudge:
         question = {"archive": path, "open": f"/proc/{os.getpid()}/fd/{fd}", "by": reader}
         answer = self._ask(question | {"new": is_new}, command)
         if answer.get("stops"):
+            if answer["stops"][0].get("is download") and is_keeper(pid, may_unpack=False):
+                return True
             self._deny(Stop(answer["stops"][0]), pid)
             if answer.get("ends"):
                 os.kill(reader, -_KILLED)
@@ -470,8 +522,11 @@ class GateJudge:
         if holder := marks.holder_of(path):
             self._folders.forget_listing(holder)
         if holder or (path.endswith(f"/{marks.MODULES}") and not os.path.lexists(path)):
+            is_installer = bool(self._installers) and not self._installers.isdisjoint(_lineage(pid))
             for command in self._commands_above(pid):
                 command.made.setdefault(path, command.renames.count)
+                command.judged.pop(path, None)
+                command.makers.note(path, pid, command_line(pid), is_installer=is_installer)
         commands = self._commands_above(pid) if marks.MODULES in path else ()
         return bool(commands) and all(_has_made_tree(it, f"{path}/") for it in commands)
 
@@ -570,11 +625,15 @@ class GateJudge:
         return [it for it in stops if it.lines[0].partition(": ")[0] not in said]
 
     def _left_by(self, command: Command, laid: set[str], met: set[str]) -> list[Stop]:
-        """The stopped packages that are still there. Those that it has installed are taken out."""
+        """The refused packages that are still there. Those that it has laid are taken out if they
+        are stopped, and otherwise only if they are an installer's work.
+        """
         stops = self._stopped_among(command, laid, met)
         self._folders.forget_answers()
         for stop in stops:
-            if stop.place in laid and stop.is_installed:
+            is_stopped = stop.is_verdict and stop.code != _UNLISTED
+            may_go = is_stopped or command.makers.is_installers(stop.place, command.consulted)
+            if stop.place in laid and stop.is_installed and may_go:
                 command.kept += _take_out(stop, command.since, self._home)
         return stops
 
@@ -596,19 +655,34 @@ class GateJudge:
         keys = [key for it in holders for key in self._folders.marked(it) if os.path.isdir(it)]
         keys = [it for it in dict.fromkeys(keys) if it[0] in marks.INSTALLED]
         left = {"laid": [*laid], "met": [*met], "allows unknown": command.may_leave_unknown}
-        left["judged"] = [it for it in laid if _was_judged(it, command)]
-        answers = self._ask_about(keys, command, left) if keys else []
+        left["installed"] = [it for it in laid if _is_installed(it, command)]
+        unjudged = [it for it in laid if not _was_judged(it, command)]
+        unjudged = [it for it in unjudged if not self._is_put_back(it)]
+        question = {"folders": keys, "left": left, "unjudged": unjudged}
+        answers = self._ask(question, command)["folders"] if keys else []
         return [Stop(it) for each in answers for it in each.get("stops", ())]
 
-    def _ask_about(
-        self, keys: list[Key], command: Command, left: Message | None = None
-    ) -> list[Message]:
-        return list(self._ask({"folders": keys, "left": left}, command)["folders"])
+    def _is_put_back(self, package: str) -> bool:
+        """Whether it was here before, and has only been renamed and renamed back."""
+        places = (it for it in (package, marks.tree_of(package)) if it in self._moved_away)
+        return any(self._moved_away[it] == _identity(it) for it in places)
+
+    def _ask_about(self, keys: list[Key], command: Command) -> list[Message]:
+        began, unjudged = time.clock_gettime_ns(outputs.FILE_CLOCK), list[str]()
+        for kind, folder in keys if command.made else ():
+            places = marks.releases_in(folder) if kind == "pypi" else [folder]
+            unjudged += (it for it in places if _is_unjudged(it, command))
+        unjudged = [it for it in unjudged if not self._is_put_back(it)]
+        answer = self._ask({"folders": keys, "left": None, "unjudged": unjudged}, command)
+        if not answer["unchecked"]:
+            command.judged |= dict.fromkeys(unjudged, began)
+        return list(answer["folders"])
 
     def _ask(self, question: Message, command: Command) -> Message:
         facts: Message = {"since": command.since, "pid": command.pid, "proxy": command.proxy}
         facts |= {"own store": command.has_own_store, "gate": os.getpid(), "mounts": self._mounts}
-        facts["allows unknown"] = command.allows_unknown
+        facts |= {"allows unknown": command.allows_unknown, "top": self._first.pid or os.getpid()}
+        facts["spans"] = setters.spans if "folders" in question or "archive" in question else []
         asked_at = clocks()
         answer = self._agent.ask(question | facts)
         if answer.get("lasts"):
@@ -674,7 +748,30 @@ def _laid_by(command: Command) -> set[str]:
 
 
 def _was_judged(path: str, command: Command) -> bool:
-    return 0 < changed_at(path) < command.judged.get(path, 0)
+    when = command.judged.get(path)
+    return bool(when and 0 < package_laid_at(path, setters.spans) < when)
+
+
+def _is_unjudged(path: str, command: Command) -> bool:
+    """Whether the command has laid it, and has had no verdict on it since."""
+    is_made = path in command.made or _has_made_tree(command, path)
+    return is_made and changed_at(path) >= command.since and not _was_judged(path, command)
+
+
+def _is_installed(package: str, command: Command) -> bool:
+    """And not copied."""
+    if command.makers.is_installers(package, command.consulted):
+        return True
+    return command.makers.may_be_installers(package, command.since)
+
+
+def _identity(folder: str) -> tuple[int, int]:
+    """A rename keeps it. Anything that is laid into the folder, or in its place, does not."""
+    try:
+        status = os.lstat(folder)
+    except OSError:
+        return 0, 0
+    return status.st_ino, status.st_mtime_ns
 
 
 def _installs_of(command: Command) -> list[Message]:

@@ -13,12 +13,16 @@ ARCHIVES = (
 )
 
 
-def is_plain_script(fd: int) -> bool:
-    """One that no zip follows."""
-    if os.pread(fd, len(SCRIPT), 0) != SCRIPT:
-        return False
-    return _ZIP_END not in os.pread(fd, _ZIP_TAIL, max(0, os.fstat(fd).st_size - _ZIP_TAIL))
+def is_archive(fd: int) -> bool:
+    """A script is one only if a zip follows it."""
+    if (head := os.pread(fd, HEAD, 0)).startswith(SCRIPT):
+        return _ZIP_END in os.pread(fd, _ZIP_TAIL, max(0, os.fstat(fd).st_size - _ZIP_TAIL))
+    return any(head.startswith(magic, at) for at, magic in ARCHIVES)
+
+
+def is_program(head: bytes) -> bool:
+    return head.startswith((SCRIPT, b"\x7fELF"))
 
 
 def looks_like_code(head: bytes) -> bool:
-    return any(head.startswith(magic, at) for at, magic in (*ARCHIVES, (0, b"\x7fELF")))
+    return is_program(head) or any(head.startswith(magic, at) for at, magic in ARCHIVES)

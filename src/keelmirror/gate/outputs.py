@@ -17,13 +17,31 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
 
-    Tell = Callable[[list[str], int], None]  # gets the files, and the process that is waiting
+    # It gets the files, when their writer began, and the process that is waiting.
+    Tell = Callable[[list[str], int, int], None]
 
 BUILD, DOWNLOAD = "build", "download"
 FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which dates files
 PACKAGES = ".whl", ".tar.gz", ".tgz", ".zip"
-_DOWNLOADERS = "curl", "wget", "aria2c"
-_INTERPRETERS = "sh", "dash", "bash", "zsh", "python", "pypy", "node", "perl", "ruby", "php"
+UNJUDGED, OF_DOWNLOADS = "run/unjudged", ".downloads"  # the agent's notes, in KEEL_HOME
+DOWNLOADERS = "curl", "wget", "aria2c"
+SHELLS = "sh", "dash", "bash", "zsh", "ksh", "mksh", "ash", "fish", "busybox"  # as in _table.h
+_INTERPRETERS = (
+    *SHELLS,
+    "python",
+    "pypy",
+    "node",
+    "nodejs",
+    "bun",
+    "deno",
+    "perl",
+    "ruby",
+    "php",
+    "lua",
+)
+LARGEST_SCRIPT = 16 << 20  # bytes, of a file that may as well be a program's data
+_OPTION = "-", "+"
+_LEADING = *SHELLS, "run"  # the words after which BusyBox, Bun and Deno name a script
 # The programs that make Python's and npm's packages, and one of the words that tell them to.
 _FOR_PYTHON = "python", "pypy", "uv", "hatch", "rye"
 _PYTHON_WORDS = {
@@ -73,6 +91,7 @@ class Outputs:
     def __init__(self) -> None:
         self._writers, self._settling = dict[int, _Writer](), _thread.allocate_lock()
         self._switching, self.has_downloaded = _thread.allocate_lock(), False
+        self.has_unjudged_stream = False
 
     def follow(self, kind: str, words: list[str], pid: int, tell: Tell) -> None:
         """A program that is about to start."""
@@ -100,7 +119,7 @@ class Outputs:
                 is_due = has_ended or (with_running_builds and writer.kind == BUILD)
                 try:
                     if is_due and (files := writer.files()):
-                        writer.tell(files, waiting)
+                        writer.tell(files, writer.since, waiting)
                 finally:
                     if has_ended:
                         del self._writers[writer.pid]
@@ -110,7 +129,7 @@ class Outputs:
 
 def kind_of(program: str, words: list[str]) -> str:
     """BUILD, DOWNLOAD or nothing."""
-    if (name := _plain_name(program)) in _DOWNLOADERS:
+    if (name := _plain_name(program)) in DOWNLOADERS:
         return DOWNLOAD
     own = {it.rpartition("/")[2] if it.endswith(("-build", ".py")) else it for it in words[1:]}
     if name in _FOR_PYTHON and own.isdisjoint(_OTHER_WORK):
@@ -119,31 +138,70 @@ def kind_of(program: str, words: list[str]) -> str:
     return BUILD if is_packing or name == "maturin" else ""
 
 
+def earliest_unjudged(home: str, since: int) -> int:
+    """That time, or an earlier one since which downloads were saved that have had no verdict."""
+    try:
+        names = [it for it in os.listdir(f"{home}/{UNJUDGED}") if it.endswith(OF_DOWNLOADS)]
+    except OSError:
+        return since
+    return min([since, *(int(it.partition("-")[0]) for it in names if it[0].isdecimal())])
+
+
 def written_code(program: str, words: list[str], pid: int, since: int) -> list[str]:
-    """A starting program's file and its script, if they have changed since that time."""
-    scripts = [it for it in words[1:4] if it and not it.startswith("-")]
-    is_interpreter, found = _plain_name(program) in _INTERPRETERS, []
-    for at, path in enumerate([program, *(os.path.join(f"/proc/{pid}/cwd", it) for it in scripts)]):
+    """A starting program's file, and those that it may take for its script, if they have changed
+    since that time. It knows no interpreter's options, so any word after one may be its value.
+    """
+    is_interpreter, found, own = _plain_name(program) in _INTERPRETERS, [], f"/proc/{pid}"
+    scripts = list[str]()
+    for at, word in enumerate(words[1:]):
+        scripts.append(word.partition("=")[2] if word.startswith("-") else word)
+        if not (word.startswith(_OPTION) or words[at].startswith(_OPTION) or word in _LEADING):
+            break
+    paths = [os.path.join(f"{own}/cwd", it) for it in scripts if it]
+    has_program = (
+        any(map(_precedes_code, words)) or "-m" in words or any(map(os.path.isfile, paths))
+    )
+    reads_code = is_interpreter and (not has_program or "-s" in words or "-" in words[1:2])
+    for at, path in enumerate([program, *paths, *[f"{own}/fd/0"] * reads_code]):
         try:
             status = os.stat(path)
             if status.st_ctime_ns < since or not stat.S_ISREG(status.st_mode):
                 continue
-            if not at or (at == 1 and is_interpreter) or _is_script_of(path, words[0]):
+            may_be_script = is_interpreter and (
+                path in paths[:1] or status.st_size < LARGEST_SCRIPT
+            )
+            if not at or may_be_script or _is_script_of(path, words[0]):
                 found.append(os.path.realpath(path))
         except OSError:  # it is no file
             continue
     return found
 
 
-def inline_code(program: str, words: list[str], pid: int) -> list[bytes]:
-    """The scripts in an interpreter's arguments, as `sh -c "$(curl ...)"` has one."""
-    if _plain_name(program) not in _INTERPRETERS or not any("\n" in it for it in words):
+def is_shell(pid: int) -> bool:
+    try:
+        return os.readlink(f"/proc/{pid}/exe").rpartition("/")[2] in SHELLS
+    except OSError:
+        return False
+
+
+def inline_code(program: str, words: list[str], pid: int, short: bool) -> list[tuple[bytes, bool]]:
+    """The scripts in an interpreter's arguments, as `sh -c "$(curl ...)"` has one, each with
+    whether an option makes it one. Those of a single line are given only if `short`.
+    """
+    if _plain_name(program) not in _INTERPRETERS or not (short or any("\n" in it for it in words)):
         return []
     try:
         with open(f"/proc/{pid}/cmdline", "rb") as file:  # `words` may be cut short
-            return [it for it in file.read().split(b"\0") if b"\n" in it]
+            whole = file.read().split(b"\0")
     except (FileNotFoundError, ProcessLookupError):  # it has been killed
         return []
+    found = ((it, _precedes_code(os.fsdecode(whole[at]))) for at, it in enumerate(whole[1:]))
+    return [(it, is_code) for it, is_code in found if b"\n" in it or (short and is_code)]
+
+
+def _precedes_code(word: str) -> bool:
+    is_short = word[:1] == "-" and word[1:].isalpha()
+    return word in ("--eval", "-e", "-r") or (is_short and word.endswith("c"))
 
 
 def _is_script_of(path: str, interpreter: str) -> bool:

@@ -63,7 +63,7 @@ _known: dict[bytes, tuple[int, int, int]] = {}  # clean folders: the state, the 
 _age = _received = 0
 _receivers: list[None] = []  # one for each thread that waits for a call
 _magics: list[tuple[int, bytes]] = []
-_until = NEVER, NEVER
+_until, _new_since = (NEVER, NEVER), NEVER
 
 
 def prepare(rules: bytes) -> int:
@@ -86,8 +86,9 @@ def end_at(boot: int, real: int) -> None:
     _until = boot, real
 
 
-def switch_to(lists: bool, tells_all: bool) -> None:
-    pass
+def switch_to(lists: bool, tells_all: bool, new_since: int) -> None:
+    global _new_since
+    _new_since = new_since
 
 
 def stamp(folder: bytes, must_be_settled: bool) -> int:
@@ -269,7 +270,8 @@ class _Gate:
         try:
             head = os.pread(fd, HEAD, 0)
             is_archive = any(head.startswith(magic, at) for at, magic in _magics)
-            return self._ask(ARCHIVE, pid, path, fd) if is_archive else YES
+            is_new = os.fstat(fd).st_ctime_ns >= _new_since
+            return self._ask(ARCHIVE, pid, path, fd) if is_archive or is_new else YES
         finally:
             os.close(fd)
 

@@ -164,7 +164,7 @@ class GateProcess:
             if kind == "outside" and _is_confined_only_by_gate(pid):
                 self._tell("outside", fds=[nested.fd])
             elif kind == "piped":
-                code = max(it.refusal_of_stream(rest[0], pid) for it in self._loop.judges)
+                code = max(it.refusal_of_stream(rest[0], rest[2], pid) for it in self._loop.judges)
                 if code and rest[1]:  # a part of it has gone on
                     from keelmirror.gate.pipes import end_readers
 

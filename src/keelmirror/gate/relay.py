@@ -18,7 +18,7 @@ if __name__ == "__main__":
 
 from keelmirror.gate import below, starting
 from keelmirror.gate.launching import Ungated
-from keelmirror.gate.magics import HEAD, looks_like_code
+from keelmirror.gate.magics import HEAD, is_program, looks_like_code
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -73,7 +73,7 @@ class _Relay:
             self._hold(chunk) if self._held or self._spool else self._write(chunk)
         if not (gate := below.join()):
             raise OSError("the gate does not answer")
-        gate.send("piped", digest.digest(), not (self._held or self._spool))
+        gate.send("piped", digest.digest(), not (self._held or self._spool), is_program(head))
         kind, *rest = gate.receive()
         if kind != "judged":
             raise OSError(rest[0] if rest else "the gate does not answer")

@@ -11,6 +11,7 @@ import os
 import select
 
 from keelmirror.gate import marks, outputs, telling
+from keelmirror.gate.attributes import setters
 from keelmirror.gate.handing_over import HandOver
 from keelmirror.gate.judge import Command
 from keelmirror.gate.programs import command_line
@@ -41,22 +42,32 @@ class ShellJudge(RestoringJudge):
         self._launchers, self._hand_over = launchers, HandOver(env)
         self._allows_unknown = env.get(ALLOW_UNKNOWN) == "1"
         self._programs: dict[int, Command] = {}
-        self._followed: dict[Command, object] = {}  # those whose end is awaited
+        # Those whose end is awaited, each with its start and a lock, held until it is judged.
+        self._followed: dict[Command, tuple[bytes, _thread.LockType]] = {}
 
     def may_start(self, program: str, pid: int) -> bool:
         is_alone = not self._launchers_above(pid)
         try:
+            words = os.fsdecode(command_line(pid)).split("\0")
             if self._hand_over.to_outside(program, pid):
+                setters.follow(program, words, pid)
                 return True
             if is_alone and self._hand_over.to_launcher(program, pid):
                 return True
         except (FileNotFoundError, ProcessLookupError):  # it has been killed
             return True
         self._programs.pop(pid, None)  # an earlier one had this id
+        self._await_ended()
         may_start = super().may_start(program, pid)
-        words = os.fsdecode(command_line(pid)).split("\0")
         self._follow(pid, is_writer=is_alone and bool(outputs.kind_of(program, words)))
         return may_start
+
+    def _await_ended(self) -> None:
+        """What a program has laid is judged before the next one could run it, or move it."""
+        for program, (began, judging) in [*self._followed.items()]:
+            if program.made and outputs.start_of(program.pid) != began:
+                with judging:
+                    pass
 
     def made(self, path: str, pid: int) -> bool:
         """`may_open` needs each package that a program without a launcher has laid."""
@@ -70,7 +81,7 @@ class ShellJudge(RestoringJudge):
         folder = path.rpartition("/")[0]
         if self._followed and (program := self._programs.get(_process_of(pid))):
             stop = self._stop_of(path, folder, pid) if folder in program.made else None
-            if stop and self._deny(stop, pid):
+            if stop and stop.is_verdict and self._deny(stop, pid):
                 os.kill(program.pid, _KILL)
                 return False
         return super().may_open(path, pid)
@@ -112,9 +123,12 @@ class ShellJudge(RestoringJudge):
 
     def _follow(self, pid: int, *, is_writer: bool = False) -> None:
         """Its standard error is held, so whoever reads that waits for the judgement too."""
-        program, mine = self._programs.get(_process_of(pid)), object()
-        has_work = program and (is_writer or program.made or program.installs)
-        if program and has_work and self._followed.setdefault(program, mine) is mine:
+        program = self._programs.get(_process_of(pid))
+        if not (program and (is_writer or program.made or program.installs)):
+            return
+        mine = outputs.start_of(program.pid), _thread.allocate_lock()
+        mine[1].acquire()
+        if self._followed.setdefault(program, mine) is mine:
             ends = telling.handle_of(program.pid), telling.stream_of(program.pid)
             _thread.start_new_thread(self._conclude_program, (program, *ends))
 
@@ -128,6 +142,7 @@ class ShellJudge(RestoringJudge):
             lines = [it for it in self.conclude(program, 0)[1] if it not in said]
         except Exception as error:
             lines = [f"keel: what a program has installed could not be judged: {error!r}"]
+        self._followed[program][1].release()
         telling.write(stream, lines)
         del self._followed[program]
 

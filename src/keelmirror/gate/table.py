@@ -32,7 +32,7 @@ class Table:
         self.fd = -1  # if it cannot be shared
         self.has_one_judge = True
         self._until, self._changing = (plain.NEVER, plain.NEVER), _thread.allocate_lock()
-        self._lists, self._listeners = True, set[object]()
+        self._lists, self._listeners, self._new_since = True, set[object](), plain.NEVER
 
     def prepare(self, magics: Sequence[tuple[int, bytes]], *patterns: Sequence[str]) -> None:
         """Before any call is answered. See `interface.Judge`."""
@@ -65,6 +65,14 @@ class Table:
             self._until = plain.NEVER, plain.NEVER
             built.end_at(*self._until)
 
+    def ask_about_files_since(self, since: int) -> None:
+        """The judges hear of such a file as of an archive, if a shell opens it. So they do of any
+        program's while they hear of every mkdir.
+        """
+        with self._changing:
+            self._new_since = min(since, self._new_since)
+            built.switch_to(self._lists, bool(self._listeners), self._new_since)
+
     def stop_listing(self) -> None:
         """A folder may hold packages though no name shows it, so the judges must see each."""
         self._lists = False
@@ -74,7 +82,7 @@ class Table:
         """While anyone wants that, the judges hear of every mkdir and rename."""
         with self._changing:
             (self._listeners.add if wants_all else self._listeners.discard)(listener)
-            built.switch_to(self._lists, bool(self._listeners))
+            built.switch_to(self._lists, bool(self._listeners), self._new_since)
 
 
 def clocks() -> tuple[int, int]:

@@ -19,9 +19,9 @@ if __name__ == "__main__":  # without the rest of keelmirror, which is slow to f
     sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.dirname(__file__))))
 
 from keelmirror.run import launcher
+from keelmirror.run.hiding import Hider
 
 _NEW_MOUNTS, _NEW_USERS, _NEW_NETWORK = 0x20000, 0x10000000, 0x40000000
-_BIND_RECURSIVELY = 0x5000
 _SET_INTERFACE_FLAGS, _LOOPBACK_UP = 0x8914, 0x49
 _NETLINK_SOCK_DIAG = 4
 _NOT_ALLOWED = (
@@ -33,10 +33,11 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 def main(hidden: str, spared: str, *argv: str) -> int:
     """`hidden` lists folders as PATH does, and `spared` those inside them that stay."""
+    hider = Hider()
     try:
         _unshare(_NEW_MOUNTS | _NEW_NETWORK)
         for folder in filter(os.path.isdir, hidden.split(os.pathsep)):
-            _hide(folder, spared.split(os.pathsep))
+            hider.hide(folder, spared.split(os.pathsep))
         with socket.socket() as control:
             fcntl.ioctl(control, _SET_INTERFACE_FLAGS, struct.pack("16sH22x", b"lo", _LOOPBACK_UP))
         port = int(os.environ["KEEL_PROXY"].rpartition(":")[2])
@@ -48,7 +49,10 @@ def main(hidden: str, spared: str, *argv: str) -> int:
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
     threading.Thread(target=_serve_agent, args=(listener, kernel), daemon=True).start()
     signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-    return launcher.run(list(argv), "shim", launcher.start_elsewhere, concludes=False)
+    try:
+        return launcher.run(list(argv), "shim", launcher.start_elsewhere, concludes=False)
+    finally:
+        hider.close()
 
 
 def _check(result: int) -> None:
@@ -63,23 +67,6 @@ def _unshare(flags: int) -> None:
     for name, text in settings.items():
         with open(f"/proc/self/{name}", "w") as file:
             file.write(text)
-
-
-def _hide(folder: str, spared: list[str]) -> None:
-    """But for the folders in it that a variable names, such as KEEL_HOME or a browser's cache."""
-    named = {it for name, it in os.environ.items() if not name.endswith(launcher.KEPT)}
-    named |= {os.getcwd(), *spared}
-    for path in (it for it in spared if it.startswith(f"{folder}/")):
-        with suppress(OSError):  # or what is put there on its first use would be lost
-            os.makedirs(path, exist_ok=True)
-    inside = sorted(it for it in named if it.startswith(f"{folder}/") and os.path.isdir(it))
-    kept = {path: os.open(path, os.O_PATH) for path in inside}
-    _check(_libc.mount(b"keel", os.fsencode(folder), b"tmpfs", ctypes.c_ulong(0), b"mode=700"))
-    for path, opened in kept.items():
-        os.makedirs(path, exist_ok=True)
-        source, flags = b"/proc/self/fd/%d" % opened, ctypes.c_ulong(_BIND_RECURSIVELY)
-        _check(_libc.mount(source, os.fsencode(path), None, flags, None))
-        os.close(opened)
 
 
 def _serve_agent(listener: socket.socket, kernel: socket.socket) -> None:

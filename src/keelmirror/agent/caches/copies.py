@@ -15,9 +15,12 @@ from io import BytesIO
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS, Pin, read_bytes
+from keelmirror.ecosystems.targets import Target
 from keelmirror.gate import marks
 from keelmirror.gate.table import built
 from keelmirror.toolchains.file_hashes import Contents, files_in, hash_of, zip_hashes
+from keelmirror.toolchains.npm.scan.installed_files import is_from_source
+from keelmirror.toolchains.npm.scan.records import InstallRecords
 from keelmirror.toolchains.opened import stated_by
 from keelmirror.toolchains.pypi.scan import holdings
 from keelmirror.toolchains.pypi.scan.replaced import recorded
@@ -137,7 +140,17 @@ def pins_of(copy: str) -> tuple[Pin, ...]:
                 return ()
         outer = outer.rpartition(f"/{marks.MODULES}/")[0]
     found = unpacked_in("npm", copy, 0)
-    return tuple(pin for it in found if isinstance(it, Unpacked) for pin in it.holding.pins)
+    pins = tuple(pin for it in found if isinstance(it, Unpacked) for pin in it.holding.pins)
+    if pins or folder_to_install(copy) or not _is_restored(copy) or _is_source_tree(copy):
+        return pins
+    name = copy.rpartition(f"/{marks.MODULES}/")[2]  # Node loads it whatever it says of itself
+    return (Pin(Target("npm", name, "0.0.0")),)
+
+
+def _is_source_tree(copy: str) -> bool:
+    """By its installer's notes."""
+    real = os.path.realpath(copy)
+    return is_from_source(real, InstallRecords([Path(marks.tree_of(real))]))
 
 
 def is_named_after(copy: str, project: str) -> bool:
@@ -212,7 +225,9 @@ def _is_installers(copy: str, folder: str) -> bool:
     """A dependency, which is compared by itself, or the folder of their commands."""
     modules = f"{copy}/{marks.MODULES}/"
     is_package = folder.startswith(modules) and os.path.exists(f"{folder}/package.json")
-    return is_package or folder == f"{modules}.bin"
+    return (
+        is_package and bool(pins_of(folder) or _is_source_tree(folder))
+    ) or folder == f"{modules}.bin"
 
 
 def _edited(copy: str, files: dict[str, str], added: Iterable[str] = ()) -> Iterator[str]:

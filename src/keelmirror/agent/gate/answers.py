@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import Any
 
 from keelmirror.agent.base.callers import Process
+from keelmirror.agent.gate.verdicts import NotKnown
 from keelmirror.agent.state.commands import Commands
 from keelmirror.client.freshness import installs
 from keelmirror.client.freshness.refusals import is_policys
@@ -42,10 +43,17 @@ class Asker:
         return {"unchecked": False}
 
     def install_of(self, question: Message) -> int:
-        """All that one command installs shares one answer of a mirror's."""
+        """All that one installer lays shares one answer of a mirror's. Anything else needs its own,
+        since the clocks may have stood still for long since its command began.
+        """
         with suppress(OSError):
             if self._commands and (above := self._commands.above(Process(question["pid"]))):
-                return max(it.install for it in above)
+                if above[0].installs:
+                    return above[0].install
+                asking = {it.pid for it in Process(question.get("by") or question["pid"]).lineage}
+                running = (it for it in above[0].below if it.process.pid in asking)
+                ours = [it.install for it in running if it.install and it.process.alive]
+                return max(ours, default=installs.moment())
         return installs.moment()
 
 
@@ -71,3 +79,8 @@ def told_stop(refusal: Refusal, holding: Holding) -> Message:
             reason=f"{refusal.reason}; it is in {holding.path}", next_step=refusal.step_or(way_out)
         )
     return {"code": int(refusal.cause), "lines": error_lines(Refused([refusal]))}
+
+
+def told_unknown(verdict: NotKnown, holding: Holding) -> Message:
+    """The gate denies it as it does a stop, but deletes and kills nothing for it."""
+    return told_stop(verdict.why, holding) | {"not known": True}

@@ -11,14 +11,21 @@ from pathlib import Path
 
 from keelmirror.agent.base.callers import Process
 from keelmirror.agent.gate import local_wheels, outages, unknown_archives
-from keelmirror.agent.gate.answers import Asker, Message, first_stop, sparing_installed, told_stop
+from keelmirror.agent.gate.answers import (
+    Asker,
+    Message,
+    first_stop,
+    sparing_installed,
+    told_stop,
+    told_unknown,
+)
 from keelmirror.agent.gate.builds import for_gate
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
+from keelmirror.agent.gate.outputs import is_download
 from keelmirror.agent.gate.project_caches import may_be_yarns, unlisted, would_be_deleted
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Verdicts, stops_in
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, digest_of
-from keelmirror.errors import Refused
 from keelmirror.toolchains.maven.registry.stopped_poms import without_its_pom
 from keelmirror.toolchains.npm.scan.unpacked import repacked_in
 from keelmirror.toolchains.opened import stated_by, way_out_of
@@ -67,27 +74,26 @@ class ArchiveJudge:
         holding = Holding(named, pins, way_out_of(named))
         to_install = named.suffix not in _RUN_IN_PLACE and any(it.release for it in pins)
         beside = [] if is_new or self._verdicts.has_all(pins) else await self._beside(path)
-        try:
-            install = self._asker.install_of(question) if to_install else None
-            stopped, failure = (
-                await self._verdicts.on([*pins, *beside], install, question["since"]),
-                None,
-            )
-        except Refused as error:
-            stopped, failure = self._verdicts.known_among(pins), error.refusals[0]
+        install = self._asker.install_of(question) if to_install else None
+        verdict = await self._verdicts.on([*pins, *beside], install, question["since"])
+        failure = verdict.why if isinstance(verdict, NotKnown) else None
         is_npms = any(it.release and it.release.ecosystem == "npm" for it in pins)
         if failure and is_npms and named.suffix == ".zip":
             start = outages.start_of_outage(service.client, question["since"])
-            to_install = not outages.runs_from_earlier_map(named, reader, start)
-        stopped = sparing_installed(stopped, [holding] * to_install)
-        refusal = first_stop(stopped, holding) or (failure if to_install else None)
+            to_install = not outages.runs_from_earlier_map(named, reader, start, question["spans"])
+        refusal = first_stop(sparing_installed(stops_in(verdict), [holding] * to_install), holding)
+        is_due = failure and (to_install or is_download(self._verdicts, path, digest, question))
+        if isinstance(verdict, NotKnown) and is_due and not refusal:
+            told = told_unknown(verdict, holding) | {"is download": not to_install}
+            ends = await asyncio.to_thread(would_be_deleted, named, pins, reader)
+            return {"stops": [told], "unchecked": True, "ends": ends}
         if not (refusal or failure or is_new):
             refusal = await unlisted(self._verdicts.service.client, named, pins, question["by"])
         if not (refusal or failure):
             refusal = await self._vetting.of_archive(
                 named, digest, reader, question["proxy"], question["since"], is_new
             )
-        is_local = not is_new and unknown_archives.may_be_local_package(service, named)
+        is_local = not is_new and unknown_archives.may_be_local_package(service, named, pins)
         if is_local and not (refusal or question["allows unknown"]):
             refusal = await unknown_archives.refusal_if_unknown(
                 service, holding, path, digest, reader

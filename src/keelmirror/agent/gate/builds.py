@@ -9,9 +9,8 @@ from pathlib import Path
 from msgspec import msgpack
 
 from keelmirror.agent.gate.answers import Message, first_stop, sparing_installed, told_stop
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Verdicts, stops_in
 from keelmirror.ecosystems.pins import Holding, Pin
-from keelmirror.errors import Refused
 
 _DECODER = msgpack.Decoder(tuple[tuple[Pin, ...], str])
 
@@ -23,10 +22,7 @@ def for_gate(pins: Iterable[Pin], way_out: str) -> bytes:
 async def judge_read(verdicts: Verdicts, question: Message) -> Message:
     read = [Holding(Path("this build"), *_DECODER.decode(it)) for it in question["read"]]
     pins = [pin for it in read for pin in it.pins]
-    try:
-        stopped, is_unchecked = await verdicts.on(pins, None, time.time_ns()), False
-    except Refused:
-        stopped, is_unchecked = verdicts.known_among(pins), True
-    stopped = sparing_installed(stopped)
+    verdict = await verdicts.on(pins, None, time.time_ns())
+    stopped = sparing_installed(stops_in(verdict))
     stops = [told_stop(no, it) for it in read if (no := first_stop(stopped, it))]
-    return {"stops": stops, "unchecked": is_unchecked}
+    return {"stops": stops, "unchecked": isinstance(verdict, NotKnown)}

@@ -11,7 +11,7 @@ from itertools import islice
 from keelmirror.agent.caches import copies
 from keelmirror.agent.gate.answers import Asker, Message
 from keelmirror.agent.gate.trees import Cleared
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Verdicts
 from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Refused
@@ -56,6 +56,8 @@ class CacheJudge:
                 every = [pin for it in pins.values() for pin in it]
                 since = time.time_ns() if question.get("has ended") else question["since"]
                 stopped = await self._verdicts.on(every, None, since)
+                if isinstance(stopped, NotKnown):
+                    return {"cleared": None, "unchecked": False}
                 clear = {at: it for at, it in stamps.items() if stopped.keys().isdisjoint(pins[at])}
                 if await service.restores.are_sound(clear):
                     record = self._verdicts.record if every else None

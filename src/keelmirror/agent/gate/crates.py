@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from keelmirror.agent.gate.answers import Asker, Message
 from keelmirror.agent.gate.builds import for_gate
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Verdicts
 from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
@@ -30,6 +30,8 @@ async def allowed_crates(verdicts: Verdicts, asker: Asker, question: Message) ->
             entries = [it for each in await client.allowed(files) for it in each] if files else []
         pins = {Pin(Target.of(it).release, (it.digest,), installed=True): it for it in entries}
         stopped = await verdicts.on([*pins], None, question["since"])
+        if isinstance(stopped, NotKnown):
+            return {"crates": {}, "unchecked": False}
         named = {f"{it.project}-{it.version}".lower(): pin for pin, it in pins.items()}
         named = {name: pin for name, pin in named.items() if pin not in stopped}
         return {

@@ -11,7 +11,7 @@ from keelmirror.agent.gate.answers import Asker, Message, sparing_installed, tol
 from keelmirror.agent.gate.cache_misses import got_by, is_frozen, named_among
 from keelmirror.agent.gate.leftovers import take_out
 from keelmirror.agent.gate.starts import Install
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Verdicts, stops_in
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Refusal, Refused, error_lines
@@ -41,7 +41,8 @@ class EndJudge:
             Found(it, pin, stopped[pin]) for it in holdings for pin in it.pins if pin in stopped
         ]
         clear = (it._replace(pins=(*(p for p in it.pins if p not in stopped),)) for it in holdings)
-        found += await self._verdicts.builds_among([*clear])
+        builds = await self._verdicts.builds_among([*clear])
+        found += () if isinstance(builds, NotKnown) else builds  # they are installed
         found = [it for it in found if f"refused {it.refusal.package}" not in question["told"]]
         kept = await asyncio.to_thread(take_out, service.home, found, since / 1e9)
         own = ((it.refusal, it.holding._replace(pins=(it.pin,))) for it in found)
@@ -98,7 +99,4 @@ class EndJudge:
 
 async def _stopped_now(verdicts: Verdicts, pins: list[Pin]) -> dict[Pin, Refusal]:
     """For the end of an install, which has had fresh metadata at its start."""
-    try:
-        return await verdicts.on(pins, None, time.time_ns())
-    except Refused:
-        return verdicts.known_among(pins)
+    return stops_in(await verdicts.on(pins, None, time.time_ns()))

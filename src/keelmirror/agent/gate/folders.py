@@ -8,18 +8,26 @@ from itertools import chain
 from pathlib import Path
 
 from keelmirror.agent.gate import local_wheels, outages
-from keelmirror.agent.gate.answers import Asker, Message, first_stop, sparing_installed, told_stop
+from keelmirror.agent.gate.answers import (
+    Asker,
+    Message,
+    first_stop,
+    sparing_installed,
+    told_stop,
+    told_unknown,
+)
 from keelmirror.agent.gate.builds import for_gate
 from keelmirror.agent.gate.cached_archives import is_bystander
 from keelmirror.agent.gate.download_vetting import DownloadVetting
 from keelmirror.agent.gate.downloads import taker_of
 from keelmirror.agent.gate.noting import note_met
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Verdicts, stops_in
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.errors import Refusal, Refused, error_lines
 from keelmirror.gate.marks import BUILT
 from keelmirror.install.origins import Origins, packages_in, refusal_of
 from keelmirror.toolchains.installers.installer import unsafe
+from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.toolchains.scan.unpacked import (
     Content,
     Unpacked,
@@ -34,13 +42,20 @@ class FolderJudge:
         self._verdicts, self._vetting, self._asker = verdicts, vetting, asker
 
     async def judge(self, question: Message) -> Message:
-        """With `left`, only the packages that a command has laid or met count."""
-        since, left = question["since"], question["left"]
+        """With `left`, only the packages that a command has laid or met count. Those that are
+        `unjudged` it has laid, and has had no verdict on since.
+        """
+        since, left, unjudged = question["since"], question["left"], {*question["unjudged"]}
         laid = set(left["laid"]) if left else set()
         wanted = laid.union(left["met"]) if left else None
 
         def with_digests(it: Content) -> Content:
-            if not (isinstance(it, Unpacked) and it.holding.path.suffix == ".dist-info"):
+            if isinstance(it, Unsettled) and it.by_name:
+                return it._replace(by_name=of_wheel(it.by_name))
+            return of_wheel(it) if isinstance(it, Unpacked) else it
+
+        def of_wheel(it: Unpacked) -> Unpacked:
+            if it.holding.path.suffix != ".dist-info":
                 return it
             return it._replace(
                 holding=local_wheels.with_digests(self._verdicts.service, it.holding, since)
@@ -58,58 +73,48 @@ class FolderJudge:
         named = [it for each in folders for it in _by_name(each)]
         pins = [pin for it in (*packages, *named) for pin in it.holding.pins]
         new = [it for it in packages if it.installed and str(it.holding.path) in laid]
-        failure = None
-        try:
-            stopped = await self._verdicts.on(
-                pins,
-                self._asker.install_of(question) if new else None,
-                time.time_ns() if left else since,
-            )
-        except Refused as error:
-            stopped, failure = self._verdicts.known_among(pins), error.refusals[0]
+        notes = self._verdicts.unjudged
+        notes.notes()
+        due = [
+            it.holding
+            for it in packages
+            if it.installed and it.holding.pins
+            if str(it.holding.path) in unjudged
+            or notes.has_package(it.holding.path, it.holding.pins)
+        ]
+        install = self._asker.install_of(question) if due else None
+        verdict = await self._verdicts.on(pins, install, time.time_ns() if left else since)
         cached = (it for it in packages if not it.installed)
-        stopped = sparing_installed(stopped, (it.holding for it in chain(new, cached)))
-        if failure:  # an install that had ended before is installed code
-            judged = set(left.get("judged", ())) if left else set()
-            new = [it for it in new if str(it.holding.path) not in judged]
+        stopped = sparing_installed(stops_in(verdict), (it.holding for it in chain(new, cached)))
+        passed = [it for it in packages if it.holding.pins and not first_stop(stopped, it.holding)]
+        refusals: dict[Path, Refusal | NotKnown]
+        if isinstance(verdict, NotKnown):
             start = outages.start_of_outage(self._verdicts.service.client, since)
-            new += (
-                it for it in packages if it.installed and outages.is_laid_since(it.holding, start)
-            )
-        unjudged = {it.holding.path: failure for it in new if it.holding.pins}
-        if (restores := self._verdicts.service.restores) and not failure:
-            clear = [
-                it for it in packages if it.holding.pins and not first_stop(stopped, it.holding)
-            ]
-            paths = [it.holding.path for it in clear]
-            copied = laid if left else {*map(str, _just_laid_by_uv(paths, since))}
-            unjudged |= await restores.foreign_among(paths, copied)
-        for holding in (it.holding for it in new if not failure):
-            if _is_from_own_store(holding, question) and (
-                no := await self._vetting.of_laid(holding)
-            ):
-                unjudged[holding.path] = no
-
-        if not failure:
-            passed = [it.holding for it in packages if not first_stop(stopped, it.holding)]
-            unjudged |= {
-                it.holding.path: it.refusal for it in await self._verdicts.builds_among(passed)
-            }
-            if left and not left["allows unknown"]:
-                fresh = [it.holding for it in new if not first_stop(stopped, it.holding)]
-                unjudged = await self._of_unknown_origin(fresh) | unjudged
+            installed = (it.holding for it in passed if it.installed)
+            due += (it for it in installed if outages.is_laid_since(it, start, question["spans"]))
+            refusals = {it.path: verdict for it in due}
+        else:
+            refusals = await self._by_content(passed, new, question)
+        notes.note_packages(
+            it.holding for it in passed if isinstance(refusals.get(it.holding.path), NotKnown)
+        )
+        is_unchecked = any(isinstance(it, NotKnown) for it in (verdict, *refusals.values()))
 
         def told(kind: str, found: list[Content]) -> Message:
             refused = [
                 (it, refusal)
                 for it in (*found, *_by_name(found))
                 if isinstance(it, Unpacked)
-                if (refusal := first_stop(stopped, it.holding) or unjudged.get(it.holding.path))
+                if (refusal := first_stop(stopped, it.holding) or refusals.get(it.holding.path))
             ]
             places = {it.holding.path for it, _ in refused}
             unsettled = {it.path: it.changed for it in found if isinstance(it, Unsettled)}
             stops = [
-                told_stop(refusal, self._asker.advised(it.holding, question))
+                (
+                    told_unknown(refusal, it.holding)
+                    if isinstance(refusal, NotKnown)
+                    else told_stop(refusal, self._asker.advised(it.holding, question))
+                )
                 | {"place": str(it.holding.path), "installed": it.installed}
                 | {"files": [*it.files(places)], "unsettled": it in _by_name(found)}
                 for it, refusal in refused
@@ -124,30 +129,59 @@ class FolderJudge:
             return {
                 "stops": stops,
                 "unsettled": unsettled,
-                "unchecked": bool(failure),
+                "unchecked": is_unchecked,
                 "unvetted": is_due,
                 "packages": dict(_by_place(found)) if kind in BUILT else {},
             }
 
         record = self._verdicts.record if pins else None
         answers = [*map(told, (kind for kind, _ in question["folders"]), folders)]
-        return {"folders": answers, "unchecked": bool(failure), "record": record}
+        return {"folders": answers, "unchecked": is_unchecked, "record": record}
 
-    async def _of_unknown_origin(self, laid: list[Holding]) -> dict[Path, Refusal]:
+    async def _by_content(
+        self, passed: list[Unpacked], new: list[Unpacked], question: Message
+    ) -> dict[Path, Refusal | NotKnown]:
+        """What their files or their origins say against packages whose names are not stopped."""
+        since, left, found = question["since"], question["left"], dict[Path, Refusal | NotKnown]()
+        paths = {it.holding.path for it in passed}
+        fresh = [it.holding for it in new if it.holding.path in paths]
+        if left and not left["allows unknown"]:  # a copy of what was installed is no install
+            installed = {*left["installed"]}
+            own = [it for it in fresh if str(it.path) in installed]
+            found |= await self._of_unknown_origin(own, since)
+        if restores := self._verdicts.service.restores:
+            copied = {*left["laid"]} if left else {*map(str, _just_laid_by_uv([*paths], since))}
+            found |= await restores.foreign_among([it.holding.path for it in passed], copied)
+        for holding in (it.holding for it in new if _is_from_own_store(it.holding, question)):
+            if no := await self._vetting.of_laid(holding):
+                found[holding.path] = no
+        builds = await self._verdicts.builds_among([it.holding for it in passed])
+        if isinstance(builds, NotKnown):
+            doubted = filter(self._verdicts.service.judge.may_hold_build, fresh)
+            return {it.path: builds for it in doubted} | found
+        return found | {it.holding.path: it.refusal for it in builds}
+
+    async def _of_unknown_origin(
+        self, laid: list[Holding], since: int
+    ) -> dict[Path, Refusal | NotKnown]:
         """An installer may take a local archive from its cache unopened, or be unknown to keel."""
         service = self._verdicts.service
-        local = [
-            it
-            for it in laid
-            for digest in {digest for pin in it.pins for digest in pin.digests}
-            if not (service.caches and service.caches.served_as(digest))
-        ]
-        packages = await asyncio.to_thread(packages_in, local) if local else []
-        packages = [it for it in packages if it.pin.digests]
+
+        def is_served(holding: Holding) -> bool:
+            digests = {digest for pin in holding.pins for digest in pin.digests}
+            if not digests:  # npm's notes have the digest of each local tarball
+                return holding.path.suffix != ".dist-info"
+            return bool(service.caches and all(map(service.caches.served_as, digests)))
+
+        def read() -> list[InstalledPackage]:
+            packages = packages_in(it for it in laid if not is_served(it))
+            return [it for it in packages if local_wheels.may_be_unlisted(service, it, since)]
+
+        packages = await asyncio.to_thread(read) if laid else []
         try:
             unknown = await Origins(service.client, service.home).unknown_among(packages)
         except Refused as error:
-            return {it.place: error.refusals[0] for it in packages}
+            return {it.place: NotKnown(error.refusals[0], {}) for it in packages}
         return {it.place: refusal_of(it) for it in unknown}
 
     async def vet(self, question: Message) -> Message:

@@ -4,6 +4,7 @@ import asyncio
 import os
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from keelmirror.agent.check.judging import Found
@@ -67,7 +68,7 @@ async def require_clear(service: Service, holdings: list[Holding], command: Comm
     found = await service.judge.stopped(await service.as_listed(holdings), every_digest=False)
     refusals = [it.located for it in found]
     if not (found or (command.call and command.call.env.get(ALLOW_UNKNOWN) == "1")):
-        found = await _of_unknown_origin(service, holdings, _began(command))
+        found = await _of_unknown_origin(service, holdings, _began(command), command.installs)
         refusals = [it.refusal for it in found]
     kept = await asyncio.to_thread(take_out, service.home, found, since)
     if found:
@@ -79,11 +80,15 @@ async def require_clear(service: Service, holdings: list[Holding], command: Comm
 
 
 async def _of_unknown_origin(
-    service: Service, holdings: list[Holding], since: float
+    service: Service, holdings: list[Holding], since: float, is_install: bool
 ) -> list[Found]:
     def read() -> dict[InstalledPackage, Holding]:
         found = ((package, it) for it in holdings for package in packages_in([it]))
-        return {it: at for it, at in found if it.pin.digests and it.stamp[1] >= since * 1e9}
+        new = {it: at for it, at in found if it.stamp[1] >= since * 1e9}
+        is_doubted = partial(local_wheels.may_be_unlisted, service, since=int(since * 1e9))
+        return {
+            it: at for it, at in new.items() if (is_install or it.pin.digests) and is_doubted(it)
+        }
 
     arrived = await asyncio.to_thread(read)
     unknown = await Origins(service.client, service.home).unknown_among([*arrived])

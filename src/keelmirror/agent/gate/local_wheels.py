@@ -11,6 +11,7 @@ from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.installer import Destination, Installer, Invocation
 from keelmirror.toolchains.pypi.scan import wheel_digests
 from keelmirror.toolchains.pypi.scan.requirements import local_path
+from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.toolchains.scan.settings_files import is_stream, texts
 
 _OPTIONS = "-f", "--find-links"
@@ -50,6 +51,22 @@ def with_digests(service: Source, holding: Holding, since: int) -> Holding:
     infos = [holding.path] if is_one else holding.path.glob("*.dist-info")
     more = (pin for it in infos for pin in wheel_digests.unmarked(memory, it, earliest))
     return holding._replace(pins=(*holding.pins, *more))
+
+
+def may_be_unlisted(service: Source, package: InstalledPackage, since: int) -> bool:
+    """For one that has just been installed. Without a noted digest, Python's is the catalog's if
+    this machine was served that release, and no local wheel is known to have its files.
+    """
+    pin, caches = package.pin, service.caches
+    if pin.digests or not (pin.release and pin.release.ecosystem == "pypi"):
+        return bool(pin.digests)
+    if package.is_installer or not (package.place / "INSTALLER").exists():
+        return False
+    if not (caches and caches["pypi"].has_served_release(pin.release)):
+        return True
+    return bool(
+        wheel_digests.unmarked(memory_of(service), package.place, _earliest(service, since))
+    )
 
 
 def _earliest(service: Source, since: int) -> Callable[[Target], int]:

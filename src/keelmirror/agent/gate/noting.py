@@ -4,11 +4,10 @@ from collections.abc import Awaitable, Collection, Iterable, Sequence
 from contextvars import ContextVar
 
 from keelmirror.agent.gate.answers import Message
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Stops, Verdicts, stops_in
 from keelmirror.agent.state.commands import Command, Commands
 from keelmirror.agent.state.run_reports import RunReport
 from keelmirror.ecosystems.pins import Pin
-from keelmirror.errors import Refusal
 
 _RUN_IN_PLACE = ".jar"
 _report = ContextVar[RunReport | None]("report", default=None)
@@ -44,10 +43,10 @@ def note_met(packages: Iterable[tuple[object, Collection[Pin]]]) -> None:
 
 
 class NotedVerdicts(Verdicts):
-    async def on(self, pins: Sequence[Pin], install: int | None, since: int) -> dict[Pin, Refusal]:
+    async def on(self, pins: Sequence[Pin], install: int | None, since: int) -> Stops | NotKnown:
         if (report := _report.get()) and _counts_all.get():
             report.judged.append(pins)
-        stopped = await super().on(pins, install, since)
+        verdict = await super().on(pins, install, since)
         if report:
-            report.stopped.update(stopped)
-        return stopped
+            report.stopped.update(stops_in(verdict))
+        return verdict

@@ -14,6 +14,7 @@ from pathlib import Path
 from keelmirror.agent.base.callers import Process
 from keelmirror.client.client import Client
 from keelmirror.ecosystems.pins import Holding
+from keelmirror.gate.attributes import Spans, laid_at, package_laid_at
 
 _MAPS = (".pnp.cjs", ".pnp.js")
 _NAMED_MAP = re.compile(r"""[^\s="']*\.pnp\.c?js""")
@@ -30,21 +31,15 @@ def start_of_outage(client: Client, since: int) -> int:
     return max(since, time.time_ns() + left * 10**6)
 
 
-def is_laid_since(holding: Holding, start: int) -> bool:
-    """A running program may write into a package's folder, and a link may date its description."""
-    folder = holding.path
-    described = folder / ("METADATA" if folder.suffix == ".dist-info" else "package.json")
-    with suppress(OSError):
-        return min(it.stat().st_ctime_ns for it in (folder, described)) >= start
-    return False
+def is_laid_since(holding: Holding, start: int, spans: Spans) -> bool:
+    """`spans` are the times in which its command was only setting attributes."""
+    return package_laid_at(str(holding.path), spans) >= start
 
 
-def runs_from_earlier_map(archive: Path, reader: int, start: int) -> bool:
+def runs_from_earlier_map(archive: Path, reader: int, start: int, spans: Spans) -> bool:
     """Whether a process that reads one of Yarn's zips works in a project that was installed."""
-    for path in _maps(archive, reader):
-        with suppress(OSError):
-            return path.stat().st_ctime_ns < start
-    return False
+    dates = (laid_at(str(it), spans) for it in _maps(archive, reader))
+    return next(filter(None, dates), start) < start
 
 
 def _maps(archive: Path, reader: int) -> Iterator[Path]:

@@ -10,13 +10,17 @@ from hashlib import sha256
 from itertools import islice
 from pathlib import Path
 
-from keelmirror.agent.gate.answers import Message, first_stop, told_stop
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate import tunnels
+from keelmirror.agent.gate.answers import Message, first_stop, told_stop, told_unknown
+from keelmirror.agent.gate.verdicts import NotKnown, Verdicts, stops_in
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding, Pin, digest_of
-from keelmirror.errors import Refusal, Refused
+from keelmirror.errors import Refused
 from keelmirror.install.origins import note_known
 
 _WAY_OUT = "use another version"
+_DATA = {".json", ".jsonl", ".csv", ".tsv", ".txt", ".xml", ".yaml", ".yml", ".toml", ".html"}
+_DATA |= {".md", ".log", ".sql", ".pem", ".asc", ".sha256", ".dat", ".png", ".jpg", ".pdf"}
+_EMPTY = Pin(None, (sha256().digest(),))
 _BESIDE_NAMES, _BESIDE_BYTES = 10_000, 256 << 20
 _LARGE = 16 << 20  # bytes, which take as long to hash as a round trip
 
@@ -31,43 +35,67 @@ async def note_built(verdicts: Verdicts, question: Message) -> Message:
 
 
 async def judge_written(verdicts: Verdicts, question: Message) -> Message:
-    """Any file may have been published as it is, and so counts by its digest."""
-    holdings = await asyncio.to_thread(list, _hashed(question["written"]))
-    holdings += (
-        Holding(Path("an argument"), (Pin(None, (sha256(it + end).digest(),)),), _WAY_OUT)
-        for it in question.get("scripts", ())
-        for end in (b"", b"\n", b"\n\n")  # which a shell has taken off
-    )
+    """Any file may have been published as it is, and so counts by its digest. Without a verdict,
+    a download may be kept and read but not run, and a command's own work runs.
+    """
+    files = await asyncio.to_thread(list, _hashed(question["written"]))
+    holdings, code = [*files], [it for it in files if not _is_data(it.path)]
+    for text, is_code in question.get("scripts", ()):
+        for end in (b"", b"\n", b"\n\n"):  # which a shell has taken off
+            pin = Pin(None, (sha256(text + end).digest(),))
+            holdings.append(Holding(Path("an argument"), (pin,), _WAY_OUT))
+            code += holdings[-1:] * is_code
     if digest := question.get("piped"):
         holdings.append(Holding(Path("a download"), (Pin(None, (digest,)),), _WAY_OUT))
     pins = [it.pins[0] for it in holdings]
     if question.get("with others") and not verdicts.has_all(pins):
         others = _programs_beside(question["written"][0], question["since"])
         pins += (it.pins[0] for it in await asyncio.to_thread(list, _hashed(others)))
-    stopped, is_unchecked = await _stopped(verdicts, pins, question["since"])
+    new = [it for it in code if is_download(verdicts, it.path, it.pins[0].digests[0], question)]
+    early = verdicts.at_once(pins) if question.get("read by shell") and not new else None
+    verdict = early or await verdicts.on(pins, None, question["since"])
     stops = [
         told_stop(refusal, it) | {"place": str(it.path)}
         for it in holdings
-        if (refusal := first_stop(stopped, it))
+        if (refusal := first_stop(stops_in(verdict), it))
     ]
-    return {"stops": stops, "unchecked": is_unchecked, "record": verdicts.record}
+    answer = {"stops": stops, "unchecked": isinstance(verdict, NotKnown), "record": verdicts.record}
+    if not isinstance(verdict, NotKnown):
+        return answer
+    if digest:
+        verdicts.unjudged.note_streams(pins)
+        return answer | {"if code": told_unknown(verdict, holdings[0])}
+    if saved_since := question.get("saved since"):
+        verdicts.unjudged.note_downloads(files, saved_since)
+        return answer
+    return answer | {"stops": stops or [told_unknown(verdict, it) for it in new]}
+
+
+def is_download(verdicts: Verdicts, file: Path, digest: bytes, question: Message) -> bool:
+    """One that has had no verdict."""
+    verdicts.unjudged.notes()
+    if (pin := Pin(None, (digest,))) == _EMPTY:
+        return False
+    with suppress(OSError):
+        if tunnels.may_have_brought(file, question["top"]) and not verdicts.has_judged(
+            pin, file.stat().st_ctime_ns
+        ):
+            return True
+    return verdicts.unjudged.has_download(pin)
+
+
+def _is_data(file: Path) -> bool:
+    """A shell opens a program's input just as it does a script, so only the name can tell."""
+    return file.suffix.lower() in _DATA
 
 
 async def require_not_stopped(verdicts: Verdicts, digests: list[bytes]) -> None:
-    """Of an answer that the proxy passes on."""
-    stopped, _ = await _stopped(verdicts, [Pin(None, (it,)) for it in digests], time.time_ns())
-    if stopped:
+    """Of an answer that the proxy passes on. Without a verdict it may be read, but not run."""
+    pins = [Pin(None, (it,)) for it in digests]
+    if isinstance(verdict := await verdicts.on(pins, None, time.time_ns()), NotKnown):
+        verdicts.unjudged.note_streams(pins)
+    if stopped := stops_in(verdict):
         raise Refused([*stopped.values()])
-
-
-async def _stopped(
-    verdicts: Verdicts, pins: list[Pin], since: int
-) -> tuple[dict[Pin, Refusal], bool]:
-    """With whether only the stops that this machine knows could be had, as in an outage."""
-    try:
-        return await verdicts.on(pins, None, since), False
-    except Refused:
-        return verdicts.known_among(pins), True
 
 
 def _programs_beside(program: str, since: int) -> Iterator[str]:

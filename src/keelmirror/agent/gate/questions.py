@@ -199,10 +199,11 @@ class GateServer:
 
     async def _start(self, verdicts: Verdicts, question: Message) -> Message:
         """An install may take all from a cache, so it needs fresh metadata to start."""
-        install, line, pid = self._asker.install_of(question), question["starting"], question["by"]
+        line, pid = question["starting"], question["by"]
         start, found = Start(line, pid), None
         has_launcher = question["launched"] and self._launches(start, pid)
         is_launched = has_launcher and not start.builds
+        install = self._asker.install_of(question) if has_launcher else installs.moment()
         catches_up = start.installs and not (is_launched or start.builds)
         try:
             is_delegate = b"\0publish\0" in line and self._verb_above(pid) == "publish"
@@ -224,6 +225,7 @@ class GateServer:
         if described and not is_launched and self._commands:
             with suppress(OSError):  # it has been killed
                 below = Command(Process(pid), False, call=start.call, installer=start.installer)
+                below.install = install if start.installs else installs.NO_INSTALL
                 for each in self._commands.above(below.process):
                     each.below.append(below)  # so that a refused download sets the exit code
         if DAEMON in line:

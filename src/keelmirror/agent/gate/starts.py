@@ -11,7 +11,7 @@ from keelmirror.agent.gate.cache_misses import is_offline
 from keelmirror.agent.gate.downloads import has_proxy
 from keelmirror.agent.gate.leftovers import destinations_of
 from keelmirror.agent.gate.mount_views import MountView
-from keelmirror.agent.gate.verdicts import Source, Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Source, Verdicts, stops_in
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.errors import Refusal, Refused
 from keelmirror.gate.marks import INSTALLED
@@ -104,8 +104,11 @@ class Start:
         if caches := verdicts.service.caches:  # its script may have just written its settings
             await asyncio.to_thread(installer.furnish, caches[installer.ecosystem].folder)
         for holding in await asyncio.to_thread(list, started_from(self.call)):
-            for refusal in (await verdicts.on(holding.pins, install, since)).values():
+            verdict = await verdicts.on(holding.pins, install, since)
+            for refusal in stops_in(verdict).values():
                 return refusal, holding
+            if isinstance(verdict, NotKnown):
+                return verdict.why, holding
         return None
 
     def as_install(self, service: Source) -> Install | None:

@@ -10,6 +10,7 @@ import os
 import stat
 import time
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -18,11 +19,11 @@ from typing import TypedDict
 from keelmirror.agent.gate.answers import Asker, Message
 from keelmirror.agent.gate.downloads import taker_of
 from keelmirror.agent.gate.noting import note_met
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Verdicts
 from keelmirror.client.freshness import installs
 from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError, Refused
+from keelmirror.errors import KeelError
 from keelmirror.gate import marks
 from keelmirror.gate.marks import MODULES
 from keelmirror.gate.table import built
@@ -33,6 +34,8 @@ from keelmirror.toolchains.npm.scan.records import NOTES, InstallRecords
 
 _MOST_PACKAGES = 100_000  # that are remembered
 _FOR_AN_ANSWER = 1.0  # seconds, after which the exact judges wait for it
+# Threads that read at once only fight for the interpreter, and keep the agent from all other work.
+_READER = ThreadPoolExecutor(1, "trees")
 
 
 class Cleared(TypedDict):
@@ -65,16 +68,16 @@ class TreeJudge:
         """
         tree, package = question["tree"], question["package"]
 
-        def read() -> _Reading | None:
-            known = self._readings.get(tree)
-            is_current = known and known.stamps.get(package) == _stamp(package)
-            if known and is_current and known.notes == _notes_of(tree):
-                return known
-            return self._read(tree) if question["may read"] else None
-
         if not self._is_fit(tree):
             return self._answer(None)
-        reading = await asyncio.to_thread(read)
+        reading = self._readings.get(tree)
+        is_current = reading and reading.stamps.get(package) == _stamp(package)
+        if not (reading and is_current and reading.notes == _notes_of(tree)):
+            loop = asyncio.get_running_loop()
+            may_read = question["may read"]
+            reading = await loop.run_in_executor(_READER, self._read, tree) if may_read else None
+        if reading and not await self._is_answered(question):
+            return self._answer(None)
         return self._answer(await self._clear([reading] if reading else [], question["since"]))
 
     async def judge_left(self, question: Message) -> Message:
@@ -94,16 +97,21 @@ class TreeJudge:
             has_all = linked <= {package for it in found.values() for package in it.stamps}
             return [*found.values()], has_all and all(it.is_whole for it in found.values())
 
-        readings, is_whole = await asyncio.to_thread(read)
-        if is_whole and question["has laid"]:  # which takes a mirror's answer to this command
-            with installs.part_of(self._asker.install_of(question)):
-                is_whole = await self._verdicts.service.client.is_answered(_FOR_AN_ANSWER)
+        readings, is_whole = await asyncio.get_running_loop().run_in_executor(_READER, read)
+        is_whole = is_whole and await self._is_answered(question)
         cleared = await self._clear(readings if is_whole else [], time.time_ns())
         if not (is_whole and cleared):
             return self._answer(None)
         if len(cleared["stamps"]) == sum(len(it.stamps) for it in readings):
             cleared["whole"] = [folder for it in readings for folder in it.modules]
         return self._answer(cleared)
+
+    async def _is_answered(self, question: Message) -> bool:
+        """What a command has laid takes a mirror's answer to that command."""
+        if not question["has laid"]:
+            return True
+        with installs.part_of(self._asker.install_of(question)):
+            return await self._verdicts.service.client.is_answered(_FOR_AN_ANSWER)
 
     def _is_fit(self, tree: str) -> bool:
         """A package in a cache must also be compared with its archive."""
@@ -119,15 +127,15 @@ class TreeJudge:
     async def _clear(self, readings: list[_Reading], since: int) -> Cleared | None:
         note_met(each for it in readings for each in it.pins.items())
         pins = [pin for it in readings for each in it.pins.values() for pin in each]
-        try:
-            stopped = await self._verdicts.on(pins, None, since)
-        except Refused:
+        if isinstance(stopped := await self._verdicts.on(pins, None, since), NotKnown):
             return None
+        (unjudged := self._verdicts.unjudged).notes()
         stamps = {
             package: it.stamps[package]
             for it in readings
             for package, own in it.pins.items()
             if not (stopped and any(pin in stopped for pin in own))
+            if not unjudged.has_package(package, own)
         }
         return Cleared(stamps=stamps, whole=[])
 

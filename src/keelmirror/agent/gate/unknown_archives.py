@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,8 +24,12 @@ from keelmirror.toolchains.pypi.scan.requirements import ARCHIVES
 _ELSEWHERE = re.compile(r"/(node_modules|(site|dist)-packages|(archive|sdists|builds)-v\d+)/")
 
 
-def may_be_local_package(service: Source, path: Path) -> bool:
-    if not path.name.lower().endswith((*ARCHIVES, *TARBALLS)) or _ELSEWHERE.search(str(path)):
+def may_be_local_package(service: Source, path: Path, pins: Iterable[Pin]) -> bool:
+    """By what it states, or by its name: a link that has the name may lead to a file without."""
+    is_stated = any(it.local and it.release and it.release.ecosystem in INSTALLED for it in pins)
+    if not (is_stated or path.name.lower().endswith((*ARCHIVES, *TARBALLS))):
+        return False
+    if _ELSEWHERE.search(str(path)):
         return False
     return not (path.is_relative_to((service.home / "run/caches").resolve()) or is_in_a_cache(path))
 
@@ -55,6 +60,10 @@ async def refusal_if_unknown(
         return error.refusals[0]
 
 
+def _names(word: str, path: Path, cwd: Path) -> bool:
+    return os.path.basename(word) == path.name or os.path.realpath(cwd / word) == str(path)
+
+
 def _taken_as(path: Path, own: list[Pin], digest: bytes, reader: int) -> Pin | None:
     """Nothing unless that process is an installer which takes it as a package. One also reads the
     archives among a source folder's files, and the wheel that it runs from.
@@ -64,7 +73,7 @@ def _taken_as(path: Path, own: list[Pin], digest: bytes, reader: int) -> Pin | N
         if not (installer and installer.ecosystem in INSTALLED):
             return None
         is_asked = installer.installs(call) or installer.verb(call) in installer.downloading
-        is_named = any(os.path.basename(it) == path.name for it in call.arguments)
+        is_named = any(_names(it, path, call.cwd) for it in call.arguments)
         is_repacked = is_named and "pack" in call.arguments  # which would make it a build
         if not (is_asked or is_repacked or installer.may_download(call)):
             return None
@@ -74,7 +83,9 @@ def _taken_as(path: Path, own: list[Pin], digest: bytes, reader: int) -> Pin | N
             if file or (is_named and installer.installs(call)):
                 return Pin(file and file.release, (digest,), local=True)
             return None
-        if path.suffix == ".whl" and not installer.installs(call):  # `uv run` only looks at it
+        if installer.ecosystem == "pypi" and not installer.installs(
+            call
+        ):  # `uv run` only looks at it
             places = (it.folder for it in installer.destinations(call))
             there = (pin for it in places for each in present_in(it) for pin in each.pins)
             if any(digest in it.digests for it in there):

@@ -2,15 +2,18 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager, suppress
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Protocol, TypeVar
+from typing import Protocol
 
 from keelmirror.agent.base.withheld import Withheld
 from keelmirror.agent.caches.caches import Caches
 from keelmirror.agent.caches.restores import Restores
 from keelmirror.agent.check.judging import Found, Judge
+from keelmirror.agent.gate.patience import Patience
+from keelmirror.agent.gate.unjudged import unjudged_in
 from keelmirror.client.client import Client
 from keelmirror.client.freshness import installs
 from keelmirror.config import ClientConfig
@@ -20,9 +23,7 @@ from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.install.known_stops import known_stops
 from keelmirror.trust.restrictions import name_of
 
-T = TypeVar("T")
-
-_FIRST_LOOK, _FOR_A_BEAT, _FOR_PROOFS = 10.0, 2.5, 10.0  # seconds that installed code may wait
+_TO_CATCH_UP = _FOR_A_FACT = _BETWEEN_SETTLINGS = 10.0  # seconds
 _REMEMBERED = 200_000
 _KEPT = 5 * 10**9  # ns
 OFFLINE = Refusal(
@@ -32,6 +33,24 @@ OFFLINE = Refusal(
     "there is no fresh metadata, so only what is installed can run",
     "connect to a mirror, and try again",
 )
+
+
+Stops = dict[Pin, Refusal]
+
+
+@dataclass(frozen=True)
+class NotKnown:
+    """The third answer, beside allowed and stopped. Installed code goes on running unless this
+    machine has met its stop. Nothing new may run, and nothing is deleted or killed for it.
+    """
+
+    why: Refusal
+    stopped: Stops  # those that this machine has met
+
+
+def stops_in(verdict: Stops | NotKnown) -> Stops:
+    """For installed code."""
+    return verdict.stopped if isinstance(verdict, NotKnown) else verdict
 
 
 def without_answer(error: KeelError | TimeoutError) -> Refused:
@@ -71,37 +90,70 @@ class Verdicts:
         self.service, self._client = service, service.client
         self._known = known_stops(service.home)
         self.record, self._found = b"", dict[Pin, Refusal | None]()  # all as of that, or later
-        self._found_since, self._asker = 0, ""
-        self._tried_in_vain = float("-inf")
+        self._found_since, self._asker, self._answered_at = 0, "", 0
+        self._patience = Patience(service.client, service.config.max_age)
+        self.unjudged = unjudged_in(service.home)
+        self._settling: asyncio.Task[None] | None = None
 
-    async def on(self, pins: Sequence[Pin], install: int | None, since: int) -> dict[Pin, Refusal]:
-        """The stopped ones. Raises Refused if that cannot be told: soon, unless for an install.
+    async def on(self, pins: Sequence[Pin], install: int | None, since: int) -> Stops | NotKnown:
+        """The stopped ones. In an outage it ends soon, unless it is for an install.
 
         No verdict is from before `since`, as files are dated, unless the catalog is unchanged.
         """
-        with installs.part_of(install or installs.NO_INSTALL):
-            return await self._patiently(self._stopped(pins, since), bool(install)) if pins else {}
+        if not pins:
+            return {}
+        try:
+            with installs.part_of(install or installs.NO_INSTALL):
+                stopped = await self._patience.wait_for(
+                    lambda: self._stopped(pins, since), to_install=bool(install)
+                )
+        except (KeelError, TimeoutError) as error:
+            return NotKnown(without_answer(error).refusals[0], self._known_among(pins))
+        self._answered_at = time.time_ns()
+        if (not self._settling or self._settling.done()) and self.unjudged.notes():
+            self._settling = asyncio.create_task(self._settle())
+        return stopped
 
-    async def builds_among(self, holdings: Sequence[Holding]) -> list[Found]:
+    def at_once(self, pins: Sequence[Pin]) -> NotKnown | None:
+        """The answer without a fresh beat, for what is not worth the wait for one."""
+        is_fresh = self._client.is_fresh(self._client.head)
+        return None if is_fresh else NotKnown(OFFLINE, self._known_among(pins))
+
+    async def _settle(self) -> None:
+        """All that has come in an outage is judged, so that it is installed code in the next."""
+        notes = self.unjudged.notes()
+        pins = [pin for each in notes.values() for it in each for pin in it.pins]
+        verdict = await self.on(pins, installs.moment(), time.time_ns())
+        if not isinstance(verdict, NotKnown):
+            for name in notes:
+                self.unjudged.close(name, verdict)
+        await asyncio.sleep(_BETWEEN_SETTLINGS if self.unjudged.notes() else 0)
+
+    async def builds_among(self, holdings: Sequence[Holding]) -> list[Found] | NotKnown:
         """Of the packages that `on` has cleared, those whose files show them to be the build of
         a stopped sdist.
         """
-        if doubted := [*filter(self.service.judge.may_hold_build, holdings)]:
-            with installs.part_of(installs.NO_INSTALL), suppress(Refused):  # they are installed
-                work = self.service.judge.stopped(doubted, every_digest=False)
-                return await self._patiently(work, False)
-        return []
+        judge = self.service.judge
+        if not (doubted := [*filter(judge.may_hold_build, holdings)]):
+            return []
+        try:
+            with installs.part_of(installs.NO_INSTALL):
+                return await self._patience.wait_for(
+                    lambda: judge.stopped(doubted, every_digest=False)
+                )
+        except (KeelError, TimeoutError) as error:
+            return NotKnown(without_answer(error).refusals[0], {})
 
     async def unlisted_among(self, releases: Iterable[Target | None]) -> set[Target | None]:
-        """Those that the catalog does not allow, for any reason. Raises as `on` does."""
-        asked = [it for it in releases if it]
-        with installs.part_of(installs.NO_INSTALL):
-            refusals = (
-                await self._patiently(self._client.verdicts(asked, installed=True), False)
-                if asked
-                else []
+        """Those that the catalog is not known to allow, for any reason."""
+        if not (asked := [it for it in releases if it]):
+            return {None}
+        with installs.part_of(installs.NO_INSTALL), suppress(KeelError, TimeoutError):
+            refusals = await self._patience.wait_for(
+                lambda: self._client.verdicts(asked, installed=True)
             )
-        return {None, *(asked[it.position] for it in refusals)}
+            return {None, *(asked[it.position] for it in refusals)}
+        return {None, *asked}
 
     async def require_fresh(self, install: int) -> None:
         try:
@@ -114,9 +166,12 @@ class Verdicts:
         """With every write so far, if a mirror is in reach."""
         if self._client.is_fresh(self._client.head):
             with installs.part_of(installs.NO_INSTALL), suppress(KeelError, TimeoutError):
-                async with asyncio.timeout(_FOR_PROOFS):
+                async with asyncio.timeout(_TO_CATCH_UP):
                     await self._client.refresh(current=True)
         self._found_since = 0  # so that no verdict outlasts a write
+
+    def has_judged(self, pin: Pin, since: int) -> bool:
+        return pin in self._found and self._answered_at > since
 
     def has_all(self, pins: Sequence[Pin]) -> bool:
         return all(it in self._found for it in pins)
@@ -127,11 +182,11 @@ class Verdicts:
         if not (file and self._client.is_fresh(self._client.head)):
             return False
         with suppress(KeelError, TimeoutError):
-            async with asyncio.timeout(_FOR_PROOFS):
+            async with asyncio.timeout(_FOR_A_FACT):
                 return not await self._client.verdicts([file.with_digest(digest)], installed=True)
         return False
 
-    def known_among(self, pins: Sequence[Pin]) -> dict[Pin, Refusal]:
+    def _known_among(self, pins: Sequence[Pin]) -> dict[Pin, Refusal]:
         """The stops that this machine has met, for when it can get no verdict."""
         rights = self._client.link.rights
 
@@ -140,28 +195,7 @@ class Verdicts:
 
         return {pin: it for pin, it in self._known.on(pins).items() if not is_anothers(it)}
 
-    async def _patiently(self, work: Awaitable[T], to_install: bool) -> T:
-        client, task = self._client, asyncio.ensure_future(work)
-        is_fresh = client.is_fresh(client.head)
-        has_just_tried = time.monotonic() < self._tried_in_vain + self.service.config.max_age / 3
-        try:
-            if not is_fresh:
-                wait = 0 if has_just_tried else _FOR_A_BEAT if client.head else _FIRST_LOOK
-                await asyncio.wait([task], timeout=wait)
-                if not client.is_fresh(client.head):
-                    raise Refused([OFFLINE])
-            # What needs no mirror is answered even while none can be reached.
-            patience = 0.3 if is_fresh and has_just_tried else _FOR_PROOFS
-            async with asyncio.timeout(None if to_install else patience):
-                return await task
-        except (KeelError, TimeoutError) as error:
-            if not has_just_tried:
-                self._tried_in_vain = time.monotonic()
-            raise without_answer(error) from None
-        finally:
-            task.cancel()
-
-    async def _stopped(self, pins: Sequence[Pin], since: int) -> dict[Pin, Refusal]:
+    async def _stopped(self, pins: Sequence[Pin], since: int) -> Stops:
         record, now = (await self._client.refresh()).record, time.time_ns()
         is_recent = max(since, now - _KEPT) <= self._found_since <= now
         if (record != self.record and not is_recent) or len(self._found) > _REMEMBERED:

@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.agent.gate.answers import Asker, Message
-from keelmirror.agent.gate.verdicts import Verdicts
+from keelmirror.agent.gate.verdicts import NotKnown, Verdicts
 from keelmirror.ecosystems.pins import READ_ERRORS, Pin, digest_of
 from keelmirror.errors import Refused
 from keelmirror.toolchains.npm.scan.installed import CACHED
@@ -36,6 +36,8 @@ async def judge_zips(verdicts: Verdicts, asker: Asker, question: Message) -> Mes
         await asyncio.to_thread(read)
         pins = [pin for it in found.values() for pin in it]
         stopped = await verdicts.on(pins, None, question["since"])
+        if isinstance(stopped, NotKnown):
+            return {"cleared": [], "unchecked": False}
         unlisted = await verdicts.unlisted_among({it[0].release for it in found.values()})
         clear = [key for key, it in found.items() if stopped.keys().isdisjoint(it)]
         clear = [it for it in clear if found[it][0].release not in unlisted]

@@ -163,7 +163,8 @@ async def _must_be_in_catalog(request: web.Request) -> bool:
         return False
     upstreams = await request[SERVICE].client.upstream.proved_addresses()
     hosts = {address_of(it.url)[0] for it in upstreams}
-    return bool(caller.process.installer) or address_of(url_of(request))[0] in hosts
+    is_pdm = request.headers.get("User-Agent", "").startswith("pdm/")  # which may need no listing
+    return bool(caller.process.installer) or is_pdm or address_of(url_of(request))[0] in hosts
 
 
 def _candidates(

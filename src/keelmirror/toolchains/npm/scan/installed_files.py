@@ -48,7 +48,7 @@ def packages_in(holding: Holding) -> Iterator[InstalledPackage]:
             below = (it for it in packages_below(holding.path) if it[1] in pins)
             found = [it for it in below if it[1] in unhashed or records.digests_of(it[0])]
     for folder, release in found:
-        if not (_is_from_source(folder, records) or _is_bundled(folder)):
+        if not (is_from_source(folder, records) or _is_bundled(folder)):
             with suppress(FileNotFoundError):
                 if not _is_patched(folder, release):
                     yield _package(Path(folder), Pin(release, (*records.digests_of(folder),)))
@@ -87,7 +87,7 @@ def _is_binary(path: Path) -> bool:
         return file.read(4) == b"\x7fELF"
 
 
-def _is_from_source(folder: str, records: InstallRecords) -> bool:
+def is_from_source(folder: str, records: InstallRecords) -> bool:
     slot = re.search(r"/\.(?:pnpm|bun)/([^/]++)/", folder)
     if records.source_of(folder) or (slot and SOURCE_SLOT.match(slot[1])):
         return True

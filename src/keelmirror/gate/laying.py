@@ -1,0 +1,51 @@
+"""Who has made a package's folder: an installer, or a program that may have brought a user's files.
+
+Only an installer's own work can be laid again, so only that is taken out without a stop.
+"""
+
+from __future__ import annotations
+
+import os
+
+from keelmirror.gate import marks
+
+# They store, copy or compare files, and neither install nor run any.
+_KEEPERS = {"git", "hg", "svn", "jj", "cp", "mv", "rsync", "tar", "bsdtar", "cpio", "zip", "unzip"}
+_KEEPERS |= {"diff", "cmp", "grep", "rg", "wc", "md5sum", "sha1sum", "sha256sum", "sha512sum"}
+_UNPACKERS = {"tar", "bsdtar", "cpio", "unzip"}
+
+
+def is_keeper(pid: int, *, may_unpack: bool = True) -> bool:
+    try:
+        name = os.readlink(f"/proc/{pid}/exe").rpartition("/")[2]
+    except OSError:
+        return False
+    return name in _KEEPERS and (may_unpack or name not in _UNPACKERS)
+
+
+class Makers:
+    """Of the folders that one command has made."""
+
+    def __init__(self) -> None:
+        self._of: dict[str, tuple[bytes, bool] | None] = {}  # None for a keeper
+
+    def note(self, path: str, pid: int, call: bytes, *, is_installer: bool) -> None:
+        self._of[path] = None if is_keeper(pid) else (call, is_installer)
+
+    def is_installers(self, package: str, consulted: dict[bytes, set[str]]) -> bool:
+        """One that keel does not know shows itself by looking for its notes in that tree."""
+        maker = self._maker_of(package)
+        return bool(maker and (maker[1] or marks.tree_of(package) in consulted.get(maker[0], ())))
+
+    def may_be_installers(self, package: str, since: int) -> bool:
+        """Of Python's, by a note that was written anew. A copy as a rule keeps its date."""
+        try:
+            is_new = os.stat(f"{package}/INSTALLER").st_mtime_ns >= since
+        except OSError:
+            return False
+        return is_new and bool(self._maker_of(package))
+
+    def _maker_of(self, path: str) -> tuple[bytes, bool] | None:
+        while path and path not in self._of:
+            path = path.rpartition("/")[0]
+        return self._of.get(path)
