@@ -219,6 +219,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [sequences-of-installs](sequences-of-installs.md): Installs that overlap, or follow a kill.
 - [what-installers-keep](what-installers-keep.md): What installers keep, and what they would build.
 - [what-scripts-leave](what-scripts-leave.md): What scripts and builds leave in pnpm's tree. **Partly replaced** by [only-what-is-known](only-what-is-known.md).
+- [what-has-made-a-build](what-has-made-a-build.md): An installed build ends with a stop of anything that may have made it.
 - [only-what-is-known](only-what-is-known.md): Any unknown setting sends the install to its installer.
 - [as-the-installers-do](as-the-installers-do.md): Where `keel install` differed from its installer.
 - [what-verified-means](what-verified-means.md): What "Verified" means. **Partly replaced** by [taking-leftovers-out](taking-leftovers-out.md).

@@ -49,7 +49,7 @@ The rule is for Python and npm. A Go proxy or a Maven repository in a folder is 
 - Hashes are compared as sets. Paths would need each installer's rules for `.data` folders and each backend's for `src/`, and sets let a pure build be matched with its sdist.
 - Python's own pip is compared with the wheel in `ensurepip`, since Debian patches it and a cluster may have no upstream. There RECORDs are compared, because every fresh environment would pay for the hashing.
 - A pip that was upgraded without keel, as by `venv --upgrade-deps`, refused every `keel install` on a cluster with no upstream. Two outside checks showed it, whose environments have a current pip.
-  It now stays with a warning, if neither the catalog nor an upstream has that release and it has laid nothing outside `pip/`. Nothing of it then runs unless somebody starts it, which the rule never denied. [What is left](open/install-unlisted-pip-is-judged-by-name.md) is a known issue.
+  It now stays with a warning, if neither the catalog nor an upstream has that release and it has laid nothing outside `pip/`. Nothing of it then runs unless somebody starts it, which the rule never denied. That exemption [was taken back](bugs/install-unlisted-pip-is-judged-by-name.md), for the loss that is named below.
   `keel check` still reports it. setuptools is not passed so, since it has a `.pth` file and builds import it.
   An independent tester checked this. Other programs load entry points, as pytest does its plug-ins, so a pip that has any but commands is now refused too. And `keel install` itself starts that pip when it hands over.
   It did so before too, but then exited 5. So one loss remains: if only the digest of that pip's wheel is revoked, and no catalog or upstream has the release, the install now exits 0 with the warning. Revoke it by name.

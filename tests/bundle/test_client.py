@@ -12,6 +12,7 @@ import pytest
 
 from tests.support.cluster import run, running_cluster
 from tests.support.installing import installed, lock
+from tests.support.js_projects import edited, write_files
 from tests.support.packages import npm_tarball, wheel
 from tests.support.paths import file_server
 from tests.support.tools import CURL, VENV, js_path
@@ -193,3 +194,52 @@ def test_mirrors_hand_it_out_until_it_is_revoked(archive, cluster, tmp_path):
     cluster.revoke("pkg:generic/keel@1.0", "--wait")
     assert "no mirror gave it" in get("second", 1)
     assert not (tmp_path / "second").exists()
+
+
+@pytest.mark.parametrize("installer", ["npm", "pnpm"])
+def test_it_runs_install_scripts(shell, tmp_path, installer):
+    manifest = {"dependencies": {"good": "1"}, "scripts": {"postinstall": "touch built"}}
+    write_files(tmp_path / "app", {"package.json": manifest})
+    path = js_path(tmp_path / "bin", installer)
+    only = "--package-lock-only" if installer == "npm" else "--lockfile-only"
+    env = {"PATH": path, "pnpm_config_minimum_release_age": "0"}
+    shell(f"cd app; keel run -- {installer} install {only} --ignore-scripts", **env)
+    said = shell("cd app; keel install", **env)
+    assert (tmp_path / "app/built").exists() and "so running `" not in said.stderr
+
+
+@pytest.mark.mounts
+def test_on_musl_it_lays_npms_builds_for_musl(root, cluster, tmp_path):
+    cluster.publish(*(npm_tarball(tmp_path, it, "1.0.0") for it in ("glibc", "musl")))
+    project = lock(root / "work/native", *tmp_path.glob("*.tgz"))
+    with edited(project / "package-lock.json") as locked, edited(project / "package.json") as own:
+        for manifest in (own, locked["packages"][""]):
+            manifest["optionalDependencies"] = manifest.pop("dependencies")
+        for name in ("glibc", "musl"):
+            locked["packages"][f"node_modules/{name}"] |= {"optional": True, "libc": [name]}
+    for signs, libc in (
+        ({"lib/ld-musl-x86_64.so.1": ""}, "musl"),
+        ({"usr/bin/ldd": "# This file is part of the GNU C Library."}, "glibc"),
+        ({"usr/bin/ldd": "exec /lib/ld-musl-x86_64.so.1 --list"}, "musl"),
+    ):
+        write_files(root, signs)
+        contained(root, "install", "--no-agent", "native")
+        assert [*installed(project)] == [libc]
+
+
+OLDER_GLIBC = """#include <stdio.h>
+size_t confstr(int name, char *to, size_t size) { return 1 + snprintf(to, size, "glibc 2.28"); }
+"""
+
+
+def test_it_takes_the_wheels_for_the_c_library_of_the_environments_python(shell, cluster, tmp_path):
+    for minor in (28, 34):
+        tag = f"py3-none-manylinux_2_{minor}_{os.uname().machine}"
+        cluster.publish(wheel(tmp_path, "native", files={"minor": str(minor)}, tag=tag))
+    write_files(tmp_path, {"older.c": OLDER_GLIBC, "requirements.txt": "native==1.0"})
+    shell(f"cc -shared -fPIC -o older.so older.c; {sys.executable} -m venv --without-pip .venv")
+    for preloaded, minor in ((f"{tmp_path}/older.so", "28"), ("", "34")):
+        shell(
+            "rm -rf .venv/lib/*/site-packages/*; keel install --python .venv", LD_PRELOAD=preloaded
+        )
+        assert next(tmp_path.glob(".venv/lib/*/site-packages/minor")).read_text() == minor

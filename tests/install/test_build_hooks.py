@@ -568,3 +568,59 @@ def test_an_sdist_is_unpacked_with_its_modes_and_times_and_only_into_its_folder(
         with pytest.raises(KeelError, match="leads out"):
             extracted({outside: ""})
     assert not (tmp_path / "in/out").exists()
+
+
+@pytest.mark.parametrize("builder", ["keel", "uv"])
+@pytest.mark.parametrize("kind", ["sdist", "folder"])
+def test_an_installed_build_ends_with_a_stop_of_what_has_made_it(it, kind, builder):
+    it.publish(*(wheel(it.dist, it.name, version) for version in ("1.0", "2.0")))
+    rest = '[tool.uv]\nconfig-settings = { a = "b" }' * (builder == "uv")
+    if kind == "sdist":
+        it.add_sdist(name := f"{it.name}source", requires=[it.name])
+        it.lock(name, more=rest)
+    else:
+        name = "app"
+        it.lock_project(requires=[it.name], rest=rest)
+    it.keel("install")
+    it.hooks()
+    it.keel("install")
+    assert f"{it.name}-2.0" in it.had(name) and not it.hooks()
+    it.cluster.revoke(f"pkg:pypi/{it.name}@2.0", "--wait")
+    it.keel("agent", "--stop")
+    said = it.keel("install", "--ignore-scripts", "--no-agent", code=3).stderr
+    assert f"{it.name}@2.0" in said and f"{name} may have been built with it" in said
+    it.keel("install")
+    assert f"{it.name}-1.0" in it.had(name) and it.hooks()
+    it.keel("install")
+    it.keel("install", "--ignore-scripts")
+    assert not it.hooks()
+
+
+def test_a_folder_that_was_built_out_of_keels_sight_is_built_again_once(it):
+    it.lock_project()
+    it.run("uv", "sync", "--frozen", "--no-install-project")
+    it.run("uv", "pip", "install", "-e", ".")
+    assert it.built() == ["app==1.0"] and not it.built()
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+def test_a_backend_on_pythonpath_builds_nothing_for_pip_or_for_other_projects(it, installer):
+    it.add_sdist(it.name)
+    it.lock(it.name) if installer == "uv" else it.require(f"{it.name}==1.0")
+    it.write("elsewhere/toy_backend.py", BACKEND.replace('"x = 1"', '"x = 2"'))
+    for env in ({"PYTHONPATH": str(it.project / "elsewhere")}, {}):
+        shutil.rmtree(it.venv, ignore_errors=True)
+        assert it.built(env=env)
+        is_foreign = bool(env) and installer == "uv"  # as under uv itself
+        assert (it.site / f"{it.name}.py").read_text() == f"x = {1 + is_foreign}"
+
+
+def test_with_requirements_a_build_notes_a_python_that_lasts(it):
+    backend = BACKEND.replace('"x = 1"', '__import__("sys").executable')
+    it.publish(wheel(it.dist, it.name, files={"noting.py": backend}))
+    it.write(
+        "pyproject.toml", pyproject("app", requires=[it.name]).replace("toy_backend", "noting")
+    )
+    it.require(".")
+    it.keel("install")
+    assert (it.site / "app.py").read_text() == f"{it.venv}/bin/python"

@@ -1,11 +1,15 @@
 """`keel install` over what scripts and tools have made in pnpm's tree."""
 
 import json
+import re
 import shutil
+from base64 import b64encode
+from hashlib import sha256, sha512
 
 import pytest
 
 from tests.support.js_projects import edited, lock, running_site
+from tests.support.packages import tar_bytes
 
 NO_SCRIPTS = "--ignore-scripts"
 both_pnpms = pytest.mark.parametrize("installer", ["pnpm", "pnpm10"])
@@ -317,3 +321,24 @@ def test_what_a_failed_script_has_half_made_is_not_put_back(site, app):
     app.keel("install", code=1)
     app.keel("install")
     assert (package.resolve().parent / ".client/state").read_text() == "whole\n"
+
+
+@both_pnpms
+@pytest.mark.parametrize("method", ["auto", "copy"])
+def test_a_namesake_that_pnpm_alone_has_laid_over_keels_folder_is_no_build(site, app, method):
+    package = with_script(site, app, "true", f"packageImportMethod: {method}\n")
+    app.keel("install", NO_SCRIPTS)
+    files = {f"package/{it.name}": it.read_bytes() for it in package.iterdir() if it.is_file()}
+    (app.dist / "other.tgz").write_bytes(other := tar_bytes(files | {"package/added.js": ""}))
+    lockfile = app.project / "pnpm-lock.yaml"
+    locked, integrity = lockfile.read_text(), b64encode(sha512(other).digest()).decode()
+    resolution = f"integrity: sha512-{integrity}, tarball: {app.serve(app.dist)}/other.tgz"
+    entry = rf"({app.name}@1.0.0:\n +resolution: {{)[^}}]*"
+    for text in (re.sub(entry, rf"\1{resolution}", locked), locked):
+        lockfile.write_text(text)
+        words = "install", "--frozen-lockfile", NO_SCRIPTS, "--config.trust-lockfile=true"
+        app.plain("pnpm", *words)
+        assert text == locked or (package / "added.js").exists()
+    site.cluster.revoke(f"sha256:{sha256(other).hexdigest()}")
+    app.keel("install", NO_SCRIPTS)
+    assert not (package / "added.js").exists()

@@ -512,3 +512,22 @@ def test_without_uv_its_lockfile_still_installs(it):
     it.keel("install", env={"PATH": f"{sys.base_prefix}/bin"})
     assert it.plain(it.venv / "bin/odd").stdout == "odd 1.0\n"
     assert "Checked 2 packages" in it.run("uv", "sync", "--frozen").stderr
+
+
+@pytest.mark.parametrize("how", ["linked", "copied"])
+@pytest.mark.parametrize("why", ["a setting", "bad settings", "poetry"])
+def test_no_installer_gets_an_environment_that_stands_for_its_base_python(it, how, why):
+    it.lock("leaf")
+    it.keel("install")
+    (it.venv / "pyvenv.cfg").unlink()
+    if how == "copied":
+        (it.venv / "bin/python").unlink()
+        shutil.copy(os.path.realpath(sys.executable), it.venv / "bin/python")
+    for name in ("uv", "poetry"):  # the real ones would change this machine's Python
+        it.write(f"bin/{name}", "#!/bin/sh\ntouch started\n")
+        (it.project / "bin" / name).chmod(0o755)
+    if why == "poetry":
+        (it.project / "uv.lock").rename(it.project / "poetry.lock")
+    it.write("uv.toml", "audit = 1" if why == "bad settings" else "no-binary = true")
+    said = it.keel("install", env={"PATH": f"{it.project}/bin:{it.env['PATH']}"}, code=1).stderr
+    assert "it has no pyvenv.cfg" in said and not (it.project / "started").exists()

@@ -11,6 +11,7 @@ from tests.install.test_what_stays import it, site, unpack, with_environment
 from tests.support.js_projects import running_site
 from tests.support.packages import npm_tarball, sdist, tar_bytes, wheel, zip_bytes
 from tests.support.python_projects import PythonProject
+from tests.support.pythons import sha256
 
 __all__ = ["it", "site"]
 
@@ -150,21 +151,26 @@ def test_a_fresh_environments_pip_passes(it):
     it.keel("check", ".")
 
 
-PLUGIN = {"pip-91.0.dist-info/entry_points.txt": "[console_scripts]\n[pytest11]\nown = pip.own\n"}
-
-
-@pytest.mark.parametrize("extra", [{}, {"start.pth": "import os"}, PLUGIN])
-def test_an_upgraded_pip_that_nobody_lists_stays_if_it_is_only_pip(it, extra):
+def test_an_upgraded_pip_is_compared_like_any_package(it):
     with_environment(it)
-    version, files = f"9{len(extra)}.0", {"pip/own.py": "1"} | extra
-    script = None if extra else "pip"
-    unpack(wheel(it.dist, "pip", version, files=files, script=script), it.site)
-    said = it.keel("install", code=5 if extra else 0).stderr
-    assert f"pkg:pypi/pip@{version}" in said and ("by name alone" in said) != bool(extra)
+    unpack(archive := wheel(it.dist, "pip", "90.0", script="pip"), it.site)
+    assert "pkg:pypi/pip@90.0" in it.keel("install", code=5).stderr
     it.keel("check", ".", code=1)
-    if not extra:
-        it.publish(wheel(it.folder, "pip", version))
-        assert ALLOW in it.keel("install", code=5).stderr
+    it.keel("install", ALLOW)
+    it.publish(archive)
+    it.keel("install")
+
+
+@pytest.mark.parametrize("more", ["", "--no-binary=other"])
+def test_a_pip_that_is_revoked_by_its_digest_neither_passes_nor_starts(site, it, more):
+    with_environment(it)
+    archive = wheel(it.dist, "pip", "91.0", files={"pip/own.py": it.name}, script="pip")
+    unpack(archive, it.site)
+    it.write(".venv/bin/pip", "open('started', 'w')")
+    it.write("requirements.txt", f"{(it.project / 'requirements.txt').read_text()}{more}")
+    site.cluster.revoke(f"sha256:{sha256(archive)}")
+    assert "pkg:pypi/pip@91.0" in it.keel("install", code=5).stderr
+    assert not (it.project / "started").exists()
 
 
 def test_an_editable_project_passes(it):

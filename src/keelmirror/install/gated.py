@@ -40,6 +40,11 @@ def keel_run(
     return subprocess.Popen(command, cwd=folder, env=variables, stdout=sys.stderr, pass_fds=fds)
 
 
+def _plain_python() -> str:
+    """This one, out of its virtual environment. The self-contained client's goes by its name."""
+    return sys.executable if sys.prefix == sys.base_prefix else os.path.realpath(sys.executable)
+
+
 class GatedRunner:
     """Making one starts the agent and the gate, and waits for neither. One thread may `wait`."""
 
@@ -52,7 +57,7 @@ class GatedRunner:
         loader: Any = in_gate.__loader__
         try:
             self._send(marshal.dumps(loader.get_code(in_gate.__name__)))  # which fits in the pipe
-            argv = [os.path.realpath(sys.executable), "-ISc", _START, str(orders), str(answers)]
+            argv = [_plain_python(), "-ISc", _START, str(orders), str(answers)]
             self.process = keel_run(argv, env, folder, (orders, answers))
         finally:
             os.close(orders)

@@ -4,7 +4,7 @@ import asyncio
 import os
 import random
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AsyncExitStack, ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -131,6 +131,9 @@ async def install(
                 ) from None
             request = request._replace(afresh=True)
             continue
+        except _BuildsEnded as ended:
+            request = request._replace(ended_builds={**request.ended_builds, **ended.stops})
+            continue
         except TreeChanged:
             request = request._replace(has_changed=True)
             continue
@@ -157,10 +160,18 @@ async def _attempt(
     move_names: MoveNames | None,
 ) -> Installed:
     """It installs nothing if it finds that optional packages are absent."""
+
+    async def judge_installers(commands: Sequence[InstallerCommand]) -> None:
+        for command in commands:
+            if command.own_code and (holdings := await in_thread(command.own_code)):
+                await begun.located
+                await know_staying(holdings)
+
     try:
         async with AsyncExitStack() as stack:
             layouts, instead = await _plan_alone(request, locks, client.timeout)
             if not layouts:
+                await judge_installers(instead)
                 return Installed([], instead)
             if request.expect_commands and (is_early := any(it.runs_commands for it in layouts)):
                 request.expect_commands(str(request.folder), locks.roots)
@@ -170,6 +181,9 @@ async def _attempt(
             for layout in layouts:
                 closing.callback(layout.close)
             await begun.located
+            built = {k: it for each in layouts for k, it in each.builds_in_place().items()}
+            built = {k: it for k, it in built.items() if it and k not in request.ended_builds}
+            await _require_sound(client, built)
             fetching = [it.lockfile for it in layouts if not all(a.laid_from for a in it.archives)]
             if (
                 move_names
@@ -190,6 +204,7 @@ async def _attempt(
                 except Unsupported as unsupported:
                     instead += unsupported.commands
             if not trees:
+                await judge_installers(instead)
                 return Installed([], instead)
             if request.expect_commands and not is_early and any(it.runs_commands for it in layouts):
                 request.expect_commands(str(request.folder), locks.roots)  # it has chosen an sdist
@@ -231,6 +246,7 @@ async def _attempt(
             finding = partial(finding_leftovers, staying, request, roots, require_clear)
 
             async def judge_others() -> None:
+                await _require_sound(client, built)
                 if used:
                     await client.allowed([*used], since=begun.moment)
                 if local:
@@ -248,6 +264,8 @@ async def _attempt(
             laid = [it for at, it in zip(owners, stager.entries, strict=True) if not at.instead]
             instead += (command for tree in trees for command in tree.instead)
             trees = [tree for tree in trees if not tree.instead]
+            commands = [*instead, *(it for tree in trees for it in tree.changes.commands)]
+            await judge_installers(commands)
             done = Installed(
                 [], instead, check.allowed_by, stager.downloaded_files, stager.downloaded_bytes
             )
@@ -258,7 +276,7 @@ async def _attempt(
                         return waiting
                 except Refused as refused:  # the installer may not be, if it leaves that one out
                     return waiting._replace(postponed_for=refused.refusals)
-            if trees and (used or local or staying or instead):  # which have taken time
+            if trees and (used or built or local or staying or commands):  # which take time
                 try:
                     await last_verdict(client, check, judge_others, judged_at)
                 except Refused as refused:
@@ -271,6 +289,21 @@ async def _attempt(
         paths = [*filter(None, (error.filename, error.filename2))] or [request.folder]
         where = max((os.fsdecode(it).partition(f"/{STAGING}")[0] for it in paths), key=len)
         raise KeelError(f"cannot install into {where}: {error.strerror}") from None
+
+
+class _BuildsEnded(Exception):
+    def __init__(self, stops: Mapping[str, Refusal]) -> None:
+        self.stops = stops
+
+
+async def _require_sound(client: Client, builds: Mapping[str, Sequence[Target]]) -> None:
+    """Each of these is in place, and has been made by those packages."""
+    if asked := [*{it for inputs in builds.values() for it in inputs}]:
+        refusals = await client.verdicts(asked, installed=True)
+        stopped = {asked[it.position]: it for it in refusals if it.cause is Cause.REVOKED}
+        each = ((name, it) for name, inputs in builds.items() for it in stopped.keys() & inputs)
+        if stops := {name: stopped[it] for name, it in each}:
+            raise _BuildsEnded(stops)
 
 
 async def _redated(client: Client, files: Sequence[Entry]) -> list[Entry]:

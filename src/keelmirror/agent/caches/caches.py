@@ -29,6 +29,7 @@ from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.pins import READ_ERRORS
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
+from keelmirror.install.served import HEADER, Served, parse_served, questions_on
 from keelmirror.run.installers import INSTALLERS
 from keelmirror.toolchains.installers.eviction import Eviction
 from keelmirror.toolchains.installers.installer import EVICTED
@@ -36,7 +37,6 @@ from keelmirror.toolchains.records import load_record, save_record
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.records import DOUBT_BYTES
 
-HEADER = b"keel served 5\n"
 _KEEPING_STOPPED = b"keel served 4\n"  # its cache kept stopped packages, which it does not name
 _EARLIER_HEADERS = b"keel served 2\n", b"keel served 3\n"  # with nothing stopped in their caches
 OTHER = "other"  # beside the ecosystems' folders, for the programs that keel does not know
@@ -47,16 +47,6 @@ _VETTED, _UNGATED, _EMPTY, IN_USE = "vetted", "ungated", "empty", "in-use.lock"
 _LINKS = {True: "gated", False: "current"}
 _EVICTIONS_KEPT = 200
 _ORPHANED = "orphaned"  # as empty, and kept so for the watchdog, which cannot furnish one
-
-
-class Served(msgspec.Struct, frozen=True, array_like=True):
-    """Both are empty for a release that a file bundles, and for a local file."""
-
-    digest_start: bytes = b""
-    size: int = 0
-
-
-_lines = msgspec.json.Decoder(tuple[Target, Served])
 
 
 class InstallerCache:
@@ -84,7 +74,7 @@ class InstallerCache:
                 record.startswith((HEADER, *clean, *_EARLIER_HEADERS)) and record[-1:] == b"\n"
             ):
                 raise ValueError
-            self._served = dict(_lines.decode_lines(record[len(HEADER) :]))
+            self._served = parse_served(record)
             self._index(self._served)
             if not record.startswith(HEADER):
                 self._rewrite()
@@ -238,7 +228,7 @@ class InstallerCache:
             # What has no digest here may never have been listed, and then no record doubts it.
             starts = ((key, it.digest_start) for key, it in self._served.items())
             suspects.update(key for key, it in starts if not it or it in doubts)
-        asked = [(key, it) for key in suspects - self._evicted for it in _questions(key)]
+        asked = [(key, it) for key in suspects - self._evicted for it in questions_on(key)]
         gone, named = set(), set()
         refusals, borrowed = await _refusals([it for _, it in asked], client, others)
         for position, refusal in refusals.items():
@@ -430,10 +420,6 @@ async def _refusals(
                 found = await ask(other, closed)
                 refusals = {at: it for at, it in refusals.items() if not it.is_restricted} | found
     return refusals, borrowed
-
-
-def _questions(key: Target) -> list[Target]:
-    return [key.release, Target(digest=key.digest)] if key.project and key.digest else [key]
 
 
 def _generations(root: Path) -> list[Path]:

@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError
+from keelmirror.errors import KeelError, Refusal
 
 if TYPE_CHECKING:
     from keelmirror.client.client import Client
@@ -61,6 +61,7 @@ class InstallRequest(NamedTuple):
         frozenset()
     )  # optional releases that the catalog lacks, as package URLs
     afresh: bool = False  # no receipt counts, so every package is laid again
+    ended_builds: Mapping[str, Refusal] = {}  # installed ones, with the stop of what has made each
     has_changed: bool = False  # so a tree is read before the plan, and not beside the verdict
     is_home_full: bool = False  # so packages are unpacked beside the tree, and not kept
     is_repeated: bool = False  # a command has failed, and what was in its way is set aside
@@ -98,6 +99,8 @@ class InstallerCommand(NamedTuple):
     # It runs install scripts in place of `argv`, which then only says whose they are. It is pickled
     # for the command's process, starts programs through the runner, and gives an exit code.
     job: Callable[["GatedRunner"], int] | None = None
+    # The installer itself, if it is a package of the environment. Its origin must be known first.
+    own_code: Callable[[], Sequence["Holding"]] | None = None
     precedes: str = ""  # the ecosystem to plan again afterwards, if this is only its first scripts
 
 
@@ -317,6 +320,10 @@ class Layout(ABC):
     def staying(self) -> Sequence["Holding"]:
         """Once all is laid: the packages that stay in the tree, and are none of the archives."""
         return ()
+
+    def builds_in_place(self) -> Mapping[str, Sequence[Target]]:
+        """By name, each with the packages that may have made it."""
+        return {}
 
     def is_too_young(self, entry: "Entry") -> bool:
         """Whether the installer must be asked about it, as one that is under its `least_age`.

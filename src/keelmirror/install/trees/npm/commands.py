@@ -2,14 +2,16 @@
 
 import os
 import re
-import stat
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import partial
+import shutil
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Protocol
 
+from keelmirror.disk import sync_folder
+from keelmirror.install.trees.renames import clear_away
 from keelmirror.toolchains.npm.scan.npmrc import listed
 
+_SAVED = "node_modules/.keel-commands"
 _CRLF_SHEBANG = re.compile(rb"(#![^\n]{1,2044})\r\n")
 
 
@@ -71,22 +73,30 @@ def make_runnable(paths: Iterable[Path]) -> None:
             path.write_bytes(fixed)
 
 
-def restoring(paths: Iterable[Path]) -> Callable[[], None]:
-    """Gives what puts these files and links back, should they be gone by then."""
-    saved = {
-        it: (it.lstat().st_mode, os.readlink(bytes(it)) if it.is_symlink() else it.read_bytes())
-        for it in paths
-        if os.access(it, os.R_OK) and it.is_file()
-    }
-    return partial(_restore, saved)
+def save_commands(base: Path, paths: Iterable[Path]) -> None:
+    """Copies of the user's own entries in .bin folders, synced before an installer clears those."""
+    for path in filter(os.path.lexists, paths):
+        (copy := base / _SAVED / path.relative_to(base)).parent.mkdir(parents=True, exist_ok=True)
+        if path.is_dir() and not path.is_symlink():
+            shutil.copytree(path, copy, symlinks=True, dirs_exist_ok=True)
+        elif path.is_symlink() or (path.is_file() and os.access(path, os.R_OK)):
+            shutil.copy2(path, copy, follow_symlinks=False)
+    for folder, _, names in os.walk(base / _SAVED):
+        for file in (it for name in names if not (it := Path(folder, name)).is_symlink()):
+            with file.open("rb") as opened:
+                os.fsync(opened.fileno())
+        sync_folder(Path(folder))
 
 
-def _restore(saved: Mapping[Path, tuple[int, bytes]]) -> None:
-    for path, (mode, content) in saved.items():
-        if not os.path.lexists(path):
-            path.parent.mkdir(parents=True, exist_ok=True)
-            if stat.S_ISLNK(mode):
-                os.symlink(content, path)
-            else:
-                path.write_bytes(content)
-                path.chmod(mode)
+def restore_commands(base: Path) -> None:
+    """Those that are gone. It follows the installer, or after a kill begins the next install."""
+    if not (saved := base / _SAVED).is_dir() or saved.is_symlink():
+        return
+    for folder, folders, files in os.walk(saved):
+        if folder.endswith("/node_modules/.bin"):
+            place = base / Path(folder).relative_to(saved)
+            for name in (it for it in (*folders, *files) if not os.path.lexists(place / it)):
+                place.mkdir(parents=True, exist_ok=True)
+                shutil.move(f"{folder}/{name}", place / name)
+            folders.clear()
+    clear_away(saved)

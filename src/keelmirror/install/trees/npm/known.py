@@ -85,6 +85,22 @@ _OF_PNPM = _words(
     """
 )
 PNPM_SETTINGS = _OF_BOTH | _OF_PNPM
+# From version 11 on, pnpm takes only some from the user's file: these, as far as they matter here.
+PNPM_USERS_SETTINGS = _words(
+    """
+    ignore-scripts dangerously-allow-all-builds strict-dep-builds script-shell child-concurrency
+    minimum-release-age minimum-release-age-exclude minimum-release-age-strict trust-policy
+    trust-policy-exclude trust-policy-ignore-after trust-lockfile block-exotic-subdeps
+    store-dir cache-dir state-dir global-dir global-bin-dir verify-deps-before-run
+    enable-global-virtual-store package-import-method verify-store-integrity side-effects-cache
+    registry registries npmrc-auth-file proxy http-proxy https-proxy noproxy no-proxy strict-ssl ca
+    cafile cert key maxsockets network-concurrency prefer-offline fetch-retries fetch-retry-factor
+    fetch-retry-mintimeout fetch-retry-maxtimeout fetch-timeout fetch-warn-timeout-ms
+    $schema loglevel color reporter update-notifier git-checks save-exact save-prefix
+    init-author-email init-author-name init-author-url init-license init-type init-version
+    init-package-manager dlx-cache-max-age modules-cache-max-age resolution-mode
+    """
+)
 NPMRC_SETTINGS = PNPM_SETTINGS | _OF_NPM | _OF_SCRIPTS  # npm and pnpm 10 ignore each other's
 # A scope's registry, a registry's credentials, the first as pnpm 10 tells it to scripts, or where
 # a package's script gets its binary.

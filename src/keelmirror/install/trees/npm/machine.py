@@ -27,10 +27,17 @@ _NODES: dict[tuple[str, int, int], str] = {}
 @cache
 def this_platform() -> dict[str, str]:
     """Under the names of package.json's fields."""
-    processor, libc = os.uname().machine, "musl" if sys.platform == "linux" else ""
-    with suppress(OSError, ValueError):
-        libc = "glibc" if os.confstr("CS_GNU_LIBC_VERSION") else libc
-    return {"os": sys.platform, "cpu": _PROCESSORS.get(processor, processor), "libc": libc}
+    processor = os.uname().machine
+    return {"os": sys.platform, "cpu": _PROCESSORS.get(processor, processor), "libc": _c_library()}
+
+
+def _c_library() -> str:
+    """The machine's, as npm and pnpm find it. The self-contained client runs on one of its own."""
+    with suppress(OSError):
+        ldd = Path("/usr/bin/ldd").read_bytes()
+        if b"musl" in ldd or b"GNU C Library" in ldd:
+            return "musl" if b"musl" in ldd else "glibc"
+    return "musl" if any(Path("/lib").glob("ld-musl-*")) else "glibc"
 
 
 def admits(listed: object, ours: str) -> bool:

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from keelmirror.install.trees.layout import InstallRequest, Layout
+from keelmirror.install.trees.npm.commands import restore_commands
 from keelmirror.install.trees.npm.project import NPM_LOCKS, PNPM_LOCK, JsProject, NotUnderstood
 from keelmirror.toolchains.npm.scan.project import NpmProject
 
@@ -24,6 +25,7 @@ def plan_install(
     if passed_over(root):
         return None
     request.lock(root / "node_modules")
+    restore_commands(root)
     project = JsProject(request, root)
     kind: type[NpmLayout | PnpmLayout]
     if PNPM_LOCK in found and (found == [PNPM_LOCK] or project.manager[0] != "npm"):

@@ -59,7 +59,14 @@ _IN_MANIFEST = {
     *("execution-env", "ignored-optional-dependencies", "supported-architectures"),
 }
 _PATTERNS = ("hoist-pattern", "public-hoist-pattern")
-_HOISTING = (*_PATTERNS, "hoist", "shamefully-hoist", "hoist-workspace-packages")
+_ON_BUILDS = (
+    *("allow-builds", "dangerously-allow-all-builds", "ignored-built-dependencies"),
+    *("never-built-dependencies", "only-built-dependencies", "only-built-dependencies-file"),
+)
+_WORKSPACE, _USERS, _MANIFEST = "pnpm-workspace.yaml", "the user's config.yaml", "package.json"
+_CAMEL_CASE = re.compile(r"[a-z][a-zA-Z0-9]*|\$schema")
+_OF_A_SETTING = re.compile(r"pnpm_config_[\w-]+", re.IGNORECASE)
+_WELL_SPELLED = re.compile(r"pnpm_config(_[a-z0-9]+)+|PNPM_CONFIG(_[A-Z0-9]+)+|pnpm_config__\w+")
 VERIFY_DEPS = "pnpm_config_verify_deps_before_run"
 _CREDENTIAL = re.compile("(^|:)[-_]")  # in the name of a setting, also as a variable has it
 _USUAL_AGE = 24 * 60  # minutes, from version 11 on
@@ -87,12 +94,15 @@ class PnpmSettings:
 
     def __init__(self, project: JsProject) -> None:
         self._project, env = project, project.request.env
-        self._workspace = _read_yaml(project.root / "pnpm-workspace.yaml")
+        workspace = _read_yaml(project.root / "pnpm-workspace.yaml")
         config = Path(env.get("XDG_CONFIG_HOME") or project.user / ".config", "pnpm")
-        older = read_npmrc(config / "rc", env) | project.npm_settings(with_built_in=False)
-        field = _named(table(project.manifest().get("pnpm")))
-        older |= {name: it for name, it in field.items() if name in _IN_MANIFEST} | self._workspace
-        users, variables = _read_yaml(config / "config.yaml"), project.variables("pnpm_config_")
+        users, field = _read_yaml(config / "config.yaml"), table(project.manifest().get("pnpm"))
+        self._written = {_WORKSPACE: workspace, _USERS: users, _MANIFEST: field}
+        self._workspace, users, field = map(_named, self._written.values())
+        self._npmrc = read_npmrc(config / "rc", env) | project.npm_settings(with_built_in=False)
+        older = self._npmrc | self._workspace
+        older |= {name: it for name, it in field.items() if name in _IN_MANIFEST}
+        variables = project.variables("pnpm_config_")
         newer = users | self._workspace | variables
         self.patterns = self._workspace.get("packages")
         self.version = ""
@@ -154,22 +164,13 @@ class PnpmSettings:
 class PnpmProject(PnpmSettings):
     def __init__(self, project: JsProject) -> None:
         super().__init__(project)
-        env, field, users, variables = (
-            project.request.env,
-            self._field,
-            self._users,
-            self._variables,
-        )
+        env = project.request.env
         if not 10 <= self.major <= 12:
             raise NotUnderstood(f"the project uses pnpm {self.major}")
-        for name in sorted(field.keys() - _IN_MANIFEST) if self.major == 10 else ():
-            raise NotUnderstood(f"pnpm may not read the setting {name[:80]} from package.json")
+        self._check_places()
         check_defaults(self.settings, _DEFAULTS)
         if self.major > 10:
             check_defaults(self.settings, {"production": None})  # pnpm 12 ignores it
-            # It takes none of these from the user's file, and reads a variable's list as JSON.
-            for name in (*users.keys() & _HOISTING, *variables.keys() & _PATTERNS):
-                raise NotUnderstood(f"the setting {name} is not in pnpm-workspace.yaml")
         if self.major > 11:
             self.settings = _with_permissions(self.settings)
         names = known.NPMRC_SETTINGS if self.major == 10 else known.PNPM_SETTINGS
@@ -213,6 +214,39 @@ class PnpmProject(PnpmSettings):
         self.public = listed(
             "*" if settings.get("shamefully-hoist") else settings.get("public-hoist-pattern")
         )
+
+    def _check_places(self) -> None:
+        """A setting counts only in a place and a form in which pnpm is known to read it so."""
+        for place in (_WORKSPACE, _MANIFEST if self.major == 10 else _USERS):
+            for name, value in self._written[place].items():
+                if not _CAMEL_CASE.fullmatch(str(name)):
+                    raise NotUnderstood(f"pnpm may not read {str(name)[:80]} in {place}")
+                if "${" in str(value):
+                    raise NotUnderstood(f"the setting {name} in {place} has a variable")
+        if self.major > 10:
+            unusual = (
+                self._users.keys() & {*known.PNPM_SETTINGS, *_DEFAULTS, "permissions"}
+            ) - known.PNPM_USERS_SETTINGS
+            unusual |= self._variables.keys() & _PATTERNS  # it reads a variable's list as JSON
+            for name in sorted(unusual):
+                raise NotUnderstood(f"the setting {_camel(name)[:80]} is not in {_WORKSPACE}")
+            for name in self._project.request.env:
+                if _OF_A_SETTING.fullmatch(name) and not _WELL_SPELLED.fullmatch(name):
+                    raise NotUnderstood(f"pnpm may not read the variable {name[:80]}")
+            return
+        unread = self._workspace.keys() - {"packages", "catalog", "catalogs"}
+        if unread and not self.is_version(">=10.6"):
+            raise NotUnderstood(f"pnpm {self.version} may not read settings in {_WORKSPACE}")
+        for name in sorted(self._field.keys() - _IN_MANIFEST):
+            raise NotUnderstood(f"pnpm may not read the setting {name[:80]} from package.json")
+        for name in sorted(self._field.keys() & self._workspace.keys()):
+            if self._field[name] != self._workspace[name]:
+                raise NotUnderstood(f"{_MANIFEST} and {_WORKSPACE} differ on {_camel(name)}")
+        # One such setting in a place can void the others in another.
+        places = self._npmrc, self._workspace, self._field
+        rules = [{name: it[name] for name in _ON_BUILDS if name in it} for it in places]
+        if len({repr(it) for it in rules if it}) > 1:
+            raise NotUnderstood("the builds that pnpm allows are set in several places")
 
     def is_too_young(self, name: str, version: str, published: float) -> bool:
         """Unless a plain entry of `minimumReleaseAgeExclude` spares it. pnpm knows the others."""
@@ -470,13 +504,18 @@ def _kebab(name: str) -> str:
     return re.sub("[A-Z]", r"-\g<0>", name).lower()
 
 
+def _camel(name: str) -> str:
+    return re.sub("-([a-z])", lambda it: it[1].upper(), name)
+
+
 def _named(settings: Table) -> Table:
-    return {_kebab(str(name)): value for name, value in settings.items()}
+    """Those that pnpm reads, named as in .npmrc."""
+    return {_kebab(name): it for name, it in settings.items() if _CAMEL_CASE.fullmatch(str(name))}
 
 
 def _read_yaml(path: Path) -> Table:
     try:
-        return _named(next(iter(yaml_documents(read_text(path))), {})) if path.is_file() else {}
+        return next(iter(yaml_documents(read_text(path))), {}) if path.is_file() else {}
     except ValueError as error:
         raise KeelError(f"cannot read {path}: {error}") from None
 

@@ -138,7 +138,8 @@ class PnpmScripts:
         folder = os.path.normpath(f"{self.base}/{build.folder}")
         manifest = settings(Path(folder, "package.json"))
         for event in build.events:
-            if (text := _script_for(event, manifest, folder)) and text != SKIPPED_SCRIPT:
+            text = _script_for(event, manifest, folder, self.major)
+            if text and text != SKIPPED_SCRIPT:
                 env = self._environment(runner.env, build, folder, manifest)
                 env |= {"npm_lifecycle_event": event, "npm_lifecycle_script": text}
                 number = runner.start([self.shell, "-c", text], folder, env, captures=is_quiet)
@@ -165,11 +166,11 @@ class PnpmScripts:
         return env | self.variables | {"PATH": os.pathsep.join(path)}
 
 
-def _script_for(event: str, manifest: Mapping[str, Any], folder: str) -> str | None:
+def _script_for(event: str, manifest: Mapping[str, Any], folder: str, major: int) -> str | None:
     stated = scripts if isinstance(scripts := manifest.get("scripts"), dict) else {}
-    texts = {name: it for name, it in stated.items() if isinstance(it, str)}
+    texts = {name: it for name, it in stated.items() if it and isinstance(it, str)}
     is_implied = event == "install" and texts.keys().isdisjoint(("preinstall", "install"))
-    if is_implied and manifest.get("gypfile") is not False:
+    if is_implied and (major == 10 or manifest.get("gypfile") is not False):
         return "node-gyp rebuild" if os.path.exists(f"{folder}/binding.gyp") else None
     return texts.get(event)
 

@@ -34,7 +34,8 @@ from keelmirror.install.trees.npm.commands import (
     PackageFiles,
     PackageFolder,
     make_runnable,
-    restoring,
+    restore_commands,
+    save_commands,
     with_unix_shebang,
 )
 from keelmirror.install.trees.npm.existing import CURRENT_LOCKFILE, MODULES_STATE, ExistingTree
@@ -493,8 +494,7 @@ class PnpmLayout(Layout):
             # Its cache of builds lacks what a script has written outside of its own package.
             argv += ("--config.side-effects-cache=false",)
             env = {"pnpm_config_trust_lockfile": "true"}
-            # pnpm 12 clears .bin whenever it has work to do, which without keel it might not have.
-            restore = restoring(self._existing.other_commands())
+            restore = partial(restore_commands, self.base)
             at_end = partial(_in_turn, restore, output.record, note_origins)
             commands.append(
                 InstallerCommand(argv, reason, env, at_end=at_end, in_the_way=in_the_way)
@@ -513,6 +513,8 @@ class PnpmLayout(Layout):
                 " allowBuilds in pnpm-workspace.yaml does not allow them"
             )
 
+        users_commands = self._existing.other_commands() if reason else []
+
         @contextmanager
         def committing() -> Iterator[None]:
             keys = ((key, it) for it in (plan.archives if job else ()) for key in it.places)
@@ -520,6 +522,8 @@ class PnpmLayout(Layout):
             with self._existing.committing(laid):
                 yield
             note_origins()
+            # pnpm 12 clears .bin whenever it has work to do, which without keel it might not have.
+            save_commands(self.base, users_commands)
 
         settle = partial(_in_turn, *settling)
         return TreeChanges(

@@ -53,6 +53,12 @@ class PyPILockfiles(Lockfiles):
         refuse_options("pipenv", lacking | {"--no-compile": request.bytecode is False})
         return ["pipenv", "sync", *["--dev"] * (not no_dev)]
 
+    def check_installer(self, request: "InstallRequest", lockfile: str) -> None:
+        from keelmirror.install.trees.pypi.environments import spare_base_python
+
+        super().check_installer(request, lockfile)
+        spare_base_python(request.folder / (request.env.get("VIRTUAL_ENV") or ".venv"))
+
     def plan_install(self, request: "InstallRequest") -> "Layout | None":
         from keelmirror.install.trees.pypi.planning import plan
 

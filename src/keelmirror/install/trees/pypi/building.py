@@ -7,6 +7,7 @@ fails, or about which there is any doubt, gives no wheel: the installer then tri
 import asyncio
 import marshal
 import os
+import re
 import shutil
 import tarfile
 import zipfile
@@ -103,7 +104,7 @@ class Builder:
         self._compiler = BackendCompiler(interpreter, request.env)
         self._turns = asyncio.Semaphore(len(os.sched_getaffinity(0)))
         platform = interpreter.name, interpreter.facts["triplet"], repr(interpreter.wheel_tags)
-        self._kept_as = f"wheel-{fingerprint(platform).hex()}"
+        self._kept_as = f"wheel-{fingerprint([rules.installer, platform]).hex()}"
 
     async def build_all(self, sources: Sequence[Source]) -> list[tuple[Source, Built]]:
         if indexes := {it.rstrip("/") for it in self._rules.indexes if not is_catalogs(it)}:
@@ -200,7 +201,7 @@ class Builder:
             os.mkdir(work := self._beside.new_folder())
             try:
                 tools = self._interpreter, self._choices, self._compiler, self._beside
-                build = _Build(source, folder, backend, work, tools)
+                build = _Build(source, folder, backend, work, tools, self._rules)
                 environment, latest = await build.run(last)
                 out = environment.root.parent
                 filename = os.path.basename(marshal.loads((out / BUILT).read_bytes()))
@@ -209,6 +210,8 @@ class Builder:
                 self._beside.discard(work)
         if last != latest:
             save_record(path, latest, _BUILDS_KEPT)
+        if self._rules.installer == "pip" and await in_thread(_names, content, environment.root):
+            raise NeedsInstaller("pip builds with the Python of the environment, which lasts")
         built = await in_thread(self._read, source, filename, content)
         return built._replace(requirements=environment.chosen), content
 
@@ -233,7 +236,9 @@ class _Build:
         backend: _Backend,
         work: Path,
         tools: tuple[Interpreter, Choices, BackendCompiler, BuildTools],
+        rules: BuildRules,
     ) -> None:
+        self._rules = rules
         self._source, self._folder, self._backend, self._tools = source, folder, backend, tools
         self._places = (work / str(number) / "env" for number in count())
 
@@ -305,6 +310,8 @@ class _Build:
         async def build() -> int:
             await environment.compile()
             env = _variables(await gate.variables(), environment.root)
+            if self._rules.installer == "pip":
+                env.pop("PYTHONPATH", None)
             return await gate.run(argv, str(self._folder), env)
 
         folders = environment.folders_of_packages if environment.is_first else []
@@ -321,6 +328,13 @@ def _variables(gated: Mapping[str, str], root: Path) -> dict[str, str]:
         "PYTHONIOENCODING": "utf-8:backslashreplace",
         **dict.fromkeys(gated.keys() & {"no_proxy", "NO_PROXY"}, ""),
     }
+
+
+def _names(wheel: bytes, environment: Path) -> bool:
+    """Whether it has that one's path, or its Python's. Its packages are as fleeting under pip."""
+    path = re.compile(re.escape(os.fsencode(environment)) + rb"(?!/lib)")
+    with zipfile.ZipFile(BytesIO(wheel)) as archive:
+        return any(path.search(archive.read(it)) for it in archive.infolist())
 
 
 def _backend_of(folder: Path) -> _Backend:

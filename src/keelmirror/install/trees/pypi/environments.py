@@ -94,15 +94,20 @@ def interpreter_in(request: InstallRequest, root: Path) -> Interpreter | None:
     return describe(request, f"{root}/bin/python") if read_settings(root) else None
 
 
-def _spare_base_python(root: Path) -> None:
-    """Without `pyvenv.cfg`, uv takes the Python that is linked there for the project's own."""
-    python = Path(os.path.realpath(root / "bin/python"))
-    is_elsewhere = python.exists() and not python.is_relative_to(os.path.realpath(root))
-    if is_elsewhere and not os.path.exists(root / "pyvenv.cfg"):
-        raise KeelError(
-            f"{root} is no virtual environment, since it has no pyvenv.cfg. Installing there"
-            f" would remove the packages of {python}\nnext: remove {root}"
-        )
+def spare_base_python(root: Path) -> None:
+    """Without `pyvenv.cfg`, an installer takes the Python that is linked or copied there for the
+    project's own. It is that only if its standard library is there too.
+    """
+    if os.path.isfile(root / "pyvenv.cfg"):
+        return
+    for python in (Path(os.path.realpath(root / "bin" / it)) for it in ("python", "python3")):
+        is_own = python.is_relative_to(os.path.realpath(root)) and any(root.glob("lib*/*/os.py*"))
+        if python.exists() and not is_own:
+            raise KeelError(
+                f"{root} is no virtual environment, since it has no pyvenv.cfg. Installing there"
+                f" would change the packages of the Python that it was made from"
+                f"\nnext: remove {root}"
+            )
 
 
 class VirtualEnvironment:
@@ -124,7 +129,6 @@ class VirtualEnvironment:
         if maker and (re.search(r"""['"\\$`!%\0-\37]""", str(root)) or not self._prompt.isascii()):
             raise NeedsInstaller(f"the path {root} needs quoting in activation scripts")
         if maker and not is_vacant(root):
-            _spare_base_python(root)
             kind = "another environment" if read_settings(root) else "no virtual environment"
             raise NeedsInstaller(f"{root} is {kind}")
         if not maker and not os.path.isdir(root / self.site):

@@ -4,17 +4,23 @@ from __future__ import annotations
 
 import _imp
 import marshal
+import posix
 import sys
 from _frozen_importlib_external import MAGIC_NUMBER
 
 
 def describe() -> dict[str, str]:
-    """What stays the same for as long as its executable does."""
+    """What stays the same for as long as its executable and the machine's libraries do."""
     major, minor, micro, level, serial = sys.version_info
     version = f"{major}.{minor}.{micro}" + {"final": "", "candidate": f"rc{serial}"}.get(
         level, f"{level[0]}{serial}"
     )
+    try:
+        glibc = posix.confstr("CS_GNU_LIBC_VERSION") or ""
+    except (OSError, ValueError):
+        glibc = ""
     return {
+        "glibc": glibc,
         "executable": sys.executable,
         "version": version,
         "implementation": sys.implementation.name,

@@ -16,6 +16,7 @@ from keelmirror.install.trees.pypi.memory import file_identity, remembered
 # Without `site`, so that no installed package's code runs.
 IN_TARGET_PYTHON = ("-I", "-S", "-B", "-Wignore", in_target_python.__file__)
 _REQUEST = re.compile(r"(?:c?python[-@]?)?(3(?:\.[0-9]+){0,2})?")
+_LIBRARIES = "/etc/ld.so.cache"
 _OLD_MANYLINUX = {17: "manylinux2014", 12: "manylinux2010", 5: "manylinux1"}
 
 
@@ -55,6 +56,7 @@ class Interpreter:
             (facts["implementation"], facts["abi"]) != ("cpython", "")
             or machine not in ("x86_64", "aarch64")
             or facts["triplet"] != f"{machine}-linux-gnu"
+            or not facts["glibc"]  # before 3.11, a Python for musl has that triplet too
         ):
             raise NeedsInstaller(f"{self.executable} is no plain 64-bit CPython for glibc")
 
@@ -83,7 +85,7 @@ class Interpreter:
 
     @cached_property
     def _platforms(self) -> dict[str, int]:
-        machine, glibc = os.uname().machine, os.confstr("CS_GNU_LIBC_VERSION") or ""
+        machine, glibc = os.uname().machine, self.facts["glibc"]
         names = (
             f"{name}_{machine}"
             for minor in range(int(glibc.split(".")[1]), 4 if machine == "x86_64" else 16, -1)
@@ -153,9 +155,17 @@ def describe(request: InstallRequest, path: str) -> Interpreter | None:
 
     if real == os.path.realpath(sys.executable):
         facts = in_target_python.describe()
-    elif not (facts := remembered(request.home, file_identity(real), ask, is_itself)):
-        return None
+    else:
+        key = file_identity(real), _libraries(request.env)
+        if not (facts := remembered(request.home, key, ask, is_itself)):
+            return None
     return Interpreter(facts | {"executable": path} if is_itself(facts) else facts)
+
+
+def _libraries(env: Mapping[str, str]) -> object:
+    """It changes with the C library that a program gets."""
+    listed = _LIBRARIES if os.path.exists(_LIBRARIES) else None
+    return listed and file_identity(listed), env.get("LD_LIBRARY_PATH"), env.get("LD_PRELOAD")
 
 
 def specifiers_of(wanted: str) -> str | None:

@@ -58,7 +58,7 @@ def plan(request: InstallRequest, files: Sequence[Path]) -> Layout:
     fallback = Fallback(commands, scripted_lockfiles=lambda: files if builds() else ())
     if request.ignore_scripts:  # --only-binary does not hold for what a wheel needs by its address
         fallback = Fallback(commands, builds, {"KEEL_PIP_NO_BUILDS": "1"})
-    fallback = fallback._replace(root=root)
+    fallback = fallback._replace(root=root, own_pip=partial(_pip_in, root) if has_pip else None)
     request.lock(root)
     finish_removal(root)
     if "dev" in request.omit and any(map(installs_dev, files)):
@@ -67,6 +67,17 @@ def plan(request: InstallRequest, files: Sequence[Path]) -> Layout:
         maker = (interpreter.executable, "-Im", "venv", "--without-pip", "--prompt", PROMPT)
         environment = VirtualEnvironment(request, root, interpreter, maker if is_new else ())
         return PipLayout(request, files, environment, fallback)
+
+
+def _pip_in(root: Path) -> list[Holding]:
+    return [
+        holding._replace(pins=(pin,))
+        for holding in held_in(root, ())
+        for pin in holding.pins
+        if pin.release
+        and pin.release.project == "pip"
+        and holding.path.is_relative_to(root.resolve())
+    ]
 
 
 def _requirement_arguments(request: InstallRequest, files: Sequence[Path]) -> list[str]:

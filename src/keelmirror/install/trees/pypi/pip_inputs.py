@@ -101,7 +101,7 @@ class PipInputs:
     def build_rules(self) -> BuildRules | None:
         """None if an option leaves every build to pip."""
         is_plain = self._settles_builds and not self.constraints
-        return BuildRules(self._indexes, self._keeps_wheels) if is_plain else None
+        return BuildRules("pip", self._indexes, self._keeps_wheels) if is_plain else None
 
     def _add_other(self, listed: str, text: str, *, is_editable: bool) -> None:
         self.others.append(listed)

@@ -43,6 +43,7 @@ class Source(NamedTuple):
 class BuildRules(NamedTuple):
     """As far as the installer's settings let keel build."""
 
+    installer: str  # whose builds keel's are to be like: uv or pip
     indexes: Collection[str] = ()  # in which it would look for a build's requirements
     keeps_wheels: bool = True
     constraints: Mapping[str, str] = {}  # specifiers, by project

@@ -12,7 +12,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from keelmirror.ecosystems.pins import Holding
-from keelmirror.errors import KeelError, UsageError
+from keelmirror.ecosystems.targets import Target
+from keelmirror.errors import KeelError, Refused, UsageError
 from keelmirror.install.trees.layout import (
     BuildTools,
     CannotStay,
@@ -25,6 +26,7 @@ from keelmirror.install.trees.layout import (
     TreeChanges,
     Unsupported,
 )
+from keelmirror.install.trees.pypi.build_inputs import BuildInputs
 from keelmirror.install.trees.pypi.bytecode import Compiler, dated
 from keelmirror.install.trees.pypi.environments import Distribution, VirtualEnvironment, held_in
 from keelmirror.install.trees.pypi.interpreters import NeedsInstaller
@@ -49,6 +51,7 @@ class Fallback(NamedTuple):
     scripted_lockfiles: Callable[[], Sequence[Path]] = tuple
     root: Path | None = None  # of the environment
     lacking: str = ""  # an option of the request that the commands cannot follow
+    own_pip: Callable[[], Sequence[Holding]] | None = None  # if they start the environment's
 
     def because(self, reason: str, verified: Sequence[str] = ()) -> list[InstallerCommand]:
         if self.lacking:
@@ -63,6 +66,7 @@ class Fallback(NamedTuple):
             )
         *making, last = (InstallerCommand(argv, reason, self.env) for argv in self.commands)
         last = last._replace(environments={str(self.root): verified} if self.root else {})
+        last = last._replace(own_code=None if "pip" in verified else self.own_pip)
         return [*making, last._replace(scripted_lockfiles=self.scripted_lockfiles)]
 
     @contextmanager
@@ -113,6 +117,7 @@ class PythonLayout(Layout):
         self._records: dict[str, Future[bytes]] = {}  # of the wheels, compressed, by their folders
         self._style, self._site = style, environment.site
         self.receipt, self._kept = Receipt(request, environment), set[str]()
+        self._made_by = BuildInputs(request, environment)
         self._sdists: dict[str, str] = {}  # the versions that are to come from the catalog's
         self._laid: dict[str, Origin] = {}
         self._staying: list[Holding] = []
@@ -120,7 +125,8 @@ class PythonLayout(Layout):
         self.rules: BuildRules | None = None  # None if only the installer may build
         self.to_build: list[Source] = []
         self._made: list[tuple[Source, Built]] = []  # of those, once their builds have ended
-        self._built_here: set[str] = set()  # and once their wheels are staged
+        # And once their wheels are staged, each with its build's requirements.
+        self._built_here: dict[str, Sequence[Target]] = {}
         self._new_site: Path | None = None  # as it is staged, if it has such a wheel
         self._compiling: dict[str, Future[dict[str, bytes]]] = {}
         self._bytecode: dict[str, list[str]] = {}  # the paths of what is staged
@@ -153,6 +159,13 @@ class PythonLayout(Layout):
             return self._staying
         return [*self._staying, *elsewhere(self._new_site, {*self._kept, *self.wheels})]
 
+    def builds_in_place(self) -> Mapping[str, Sequence[Target]]:
+        return self._made_by.by_name
+
+    def _is_sound_build(self, name: str) -> bool:
+        """Whether it is known that nothing stopped has made it."""
+        return name in self._made_by.by_name and name not in self.request.ended_builds
+
     def build(self, source: Source, is_current: Callable[[Distribution], bool]) -> None:
         """Take one over from the installer. What is in place stays if the installer would keep it,
         and none of its files has changed.
@@ -161,7 +174,8 @@ class PythonLayout(Layout):
         if old and isinstance(source.place, Path) and not self.request.afresh and is_current(old):
             origin = self.receipt.origin(name)
             is_compiled = not self._compiler or bool(origin and origin.compiled)
-            if is_compiled and (origin or old.is_as_recorded()):
+            is_sound = source.own_backend or self._is_sound_build(name)
+            if is_compiled and is_sound and (origin or old.is_as_recorded()):
                 self._kept.add(name)
         if old and name in self._kept and is_current(old):
             self.left_to_installer.discard(name)
@@ -179,7 +193,7 @@ class PythonLayout(Layout):
         self._made = await builder.build_all(self.to_build)
 
     def lay_built(self, tree: StagedTree) -> None:
-        built = []
+        built, requirements = [], {it.wheel.project: it.requirements for _, it in self._made}
         for source, (target, package, _) in self._made:
             with suppress(NeedsInstaller):
                 is_sdist = source.name in self._sdists
@@ -188,7 +202,7 @@ class PythonLayout(Layout):
             unnamed = Origin("", {}, self.is_requested(wheel.name), bool(self._compiler))
             self._stage(wheel, self._built.pop(wheel.name, unnamed), tree)
             self.left_to_installer.discard(source.listed_as or source.name)
-            self._built_here.add(wheel.name)
+            self._built_here[wheel.name] = requirements[wheel.name]
             self._new_site = Path(tree.path(self._site))
 
     def adopted(self, built: Sequence[tuple[Source, Wheel]]) -> Sequence[tuple[Source, Wheel]]:
@@ -207,6 +221,7 @@ class PythonLayout(Layout):
             and old.filename == filename
             and is_locked(archive.hashes, old.hashes)
             and (self._is_as_asked(name, old) or (self.request.ignore_scripts and not is_wheel))
+            and (is_wheel or self.request.ignore_scripts or self._is_sound_build(name))
         ):
             self._kept.add(name)
             return archive._replace(only_judged=True, laid_from=old.hashes["sha256"])
@@ -319,13 +334,15 @@ class PythonLayout(Layout):
         if not (commands or environment.is_new):  # an installer may yet replace the others
             self._staying = held_in(self.root, verified, [it.name for it in old])
         markers = [f"{self._site}/{it}" for it in dict.fromkeys(infos) if is_merged]
+        going = [it.name for it in old]
+        noting = partial(_note_builds, self.receipt, self._built, self._made_by, names, going)
         return TreeChanges(
             remove=remove,
             markers=["pyvenv.cfg"] * (is_merged and environment.is_new) + markers,
             removed=[f"{it.name}=={it.version}" for it in old],
             built=[f"{it}=={self.wheels[it].version}" for it in self._built_here],
             commands=commands,
-            after_commands=partial(self.receipt.save_built, self._built) if commands else None,
+            after_commands=noting if commands else None,
             warnings=warnings,
             committing=partial(
                 self._committing, old_files, [it[0] for it in self._skeleton.result()]
@@ -345,9 +362,15 @@ class PythonLayout(Layout):
         """An installer keeps a release that it finds, whichever archive that has come from."""
         if old.name not in self.left_to_installer:
             return old.name in self.extraneous or old.name in self.wheels
+        version, is_scriptless = self._sdists.get(old.name), self.request.ignore_scripts
+        if stop := self.request.ended_builds.get(old.name):
+            if not is_scriptless or (version and not old.is_release(version)):
+                return True
+            reason = f"{stop.reason}; the installed {old.name} may have been built with it"
+            step = f"install once without --ignore-scripts, or uninstall {old.name}"
+            raise Refused([stop._replace(reason=reason, next_step=step)])
         if old.name in self._kept or old.name in self._local_wheels_in_place:
             return False
-        version, is_scriptless = self._sdists.get(old.name), self.request.ignore_scripts
         if not version and (place := old.read("direct_url.json")):
             # Only the installer can tell which archive it has come from.
             if not (is_scriptless and '"archive_info"' in place):
@@ -406,8 +429,10 @@ class PythonLayout(Layout):
         with changing(self.root, self._site, old_files | new_files, skeleton):
             yield
         self.receipt.save(self._laid, overwritten)
-        if from_sdists := self._built_here & self._sdists.keys():
+        if from_sdists := self._built_here.keys() & self._sdists.keys():
             self.receipt.keep_built(from_sdists)
+        if self._built_here:
+            self._made_by.note(self._built_here, from_sdists)
 
     def _settle_shared_files(
         self, wheels: Sequence[Wheel], tree: StagedTree
@@ -475,3 +500,15 @@ class PythonLayout(Layout):
                 paths.append(path)
                 tree.write(path, dated(content, tree.mtime_ns))
         return paths
+
+
+def _note_builds(
+    receipt: Receipt,
+    sdists: Mapping[str, Origin],
+    inputs: BuildInputs,
+    names: Collection[str],
+    renewed: Collection[str],
+) -> None:
+    """Once the installer has run for these."""
+    inputs.note_installers(names, renewed)
+    receipt.save_built(sdists)

@@ -12,7 +12,7 @@ from keelmirror.ecosystems.pins import read_bytes
 from keelmirror.ecosystems.pypi.filenames import filename_in
 from keelmirror.ecosystems.targets import Target
 from keelmirror.install.trees.layout import InstallRequest, Layout, LockedArchive
-from keelmirror.install.trees.pypi.environments import Distribution
+from keelmirror.install.trees.pypi.environments import Distribution, spare_base_python
 from keelmirror.install.trees.pypi.interpreters import Interpreter, NeedsInstaller
 from keelmirror.install.trees.pypi.markers import normal_name
 from keelmirror.install.trees.pypi.memory import remembered
@@ -25,7 +25,7 @@ from keelmirror.install.trees.pypi.sources import (
 )
 from keelmirror.install.trees.pypi.tree import Fallback, PythonLayout, checkable
 from keelmirror.install.trees.pypi.uv_graph import ExtrasAndGroups, Graph
-from keelmirror.install.trees.pypi.uv_project import UvProject
+from keelmirror.install.trees.pypi.uv_project import UvProject, environment_root
 from keelmirror.install.trees.pypi.wheels import Style
 from keelmirror.toolchains.pypi.scan.uv_files import table, workspace_root
 
@@ -57,9 +57,9 @@ def plan(request: InstallRequest) -> Layout | None:
     }
 
     def unavoidable_build() -> str | None:
-        if (project := UvProject(request, lockfile.parent)).has_setting("no-binary-package"):
+        if UvProject(request, lockfile.parent).has_setting("no-binary-package"):
             return "uv's setting no-binary-package outranks --no-build"
-        for path in project.environment_root.glob("lib/*/site-packages/*/direct_url.json"):
+        for path in root.glob("lib/*/site-packages/*/direct_url.json"):
             if b'"dir_info"' in read_bytes(path):
                 return f"uv would either build or uninstall {path.parent.stem}"
         return None
@@ -71,11 +71,13 @@ def plan(request: InstallRequest) -> Layout | None:
     fallback = Fallback(commands, scripted_lockfiles=scripted_lockfiles)
     if request.ignore_scripts:
         fallback = Fallback(commands, unavoidable_build)
+    root = environment_root(request, lockfile.parent)
+    fallback = fallback._replace(root=root)
+    request.lock(root)
+    finish_removal(root)
+    spare_base_python(root)
     with fallback.on_doubt():
-        project = UvProject(request, lockfile.parent)
-        fallback = fallback._replace(root=project.environment_root)
-    with fallback.on_doubt():
-        return UvLayout(request, project, lockfile, fallback)
+        return UvLayout(request, UvProject(request, lockfile.parent), lockfile, fallback)
 
 
 def _select(text: str, asked: ExtrasAndGroups, interpreter: Interpreter) -> _Plan:
@@ -120,8 +122,6 @@ class UvLayout(PythonLayout):
         self, request: InstallRequest, project: UvProject, lockfile: Path, fallback: Fallback
     ) -> None:
         content = read_bytes(lockfile)
-        request.lock(project.environment_root)
-        finish_removal(project.environment_root)
         project.check_settings()
         text, asked = content.decode("utf-8-sig"), project.selection()
         python = _PYTHON.search(text)

@@ -73,6 +73,11 @@ def _settings_in(file: Path) -> Table:
     return settings | {f"audit.{key}": value for key, value in audit.items()}
 
 
+def environment_root(request: InstallRequest, root: Path) -> Path:
+    """Only a variable can name another."""
+    return Path(os.path.abspath(root / (request.env.get("UV_PROJECT_ENVIRONMENT") or ".venv")))
+
+
 class UvProject:
     def __init__(self, request: InstallRequest, root: Path) -> None:
         self._request, self._root = request, root
@@ -138,7 +143,9 @@ class UvProject:
             cutoff = uv_cutoff(str(it)) if (it := self._settings.get("exclude-newer")) else None
         except ValueError:
             return None
-        return BuildRules(indexes, not self.is_set("no-cache"), {**specifiers}, cutoff)
+        # uv lets a build import from there. Such a wheel is good for no other project.
+        keeps_wheels = not (self.is_set("no-cache") or self._request.env.get("PYTHONPATH"))
+        return BuildRules("uv", indexes, keeps_wheels, {**specifiers}, cutoff)
 
     def own_backend(self, folder: Path) -> str:
         """uv, if it would build this folder by itself."""
@@ -182,13 +189,8 @@ class UvProject:
             sorted(map(normal_name, [*request.no_groups, *["dev"] * no_dev])),
         )
 
-    @property
-    def environment_root(self) -> Path:
-        named = self._settings.get("project-environment", ".venv")
-        return Path(os.path.abspath(self._root / named))
-
     def environment(self, locked_python: str) -> VirtualEnvironment:
-        request, root = self._request, self.environment_root
+        request, root = self._request, environment_root(self._request, self._root)
         project = table(self._root / "pyproject.toml", "project")
         folders = [self._root] if "requires-python" in project else members(self._root)
         stated = (table(it / "pyproject.toml", "project").get("requires-python") for it in folders)

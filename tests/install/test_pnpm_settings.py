@@ -1,0 +1,138 @@
+"""Wherever pnpm's settings are, and however they are written, keel runs the scripts that it would.
+
+KEEL_TEST_SEEDS=N tries the first N seeds.
+"""
+
+import json
+import os
+import random
+import re
+import shutil
+import signal
+from subprocess import Popen
+
+import pytest
+
+from tests.install.test_js_trees import app, installer, site
+from tests.support.cluster import eventually
+from tests.support.js_projects import lock, write_files
+
+__all__ = ["app", "installer", "site"]
+SEEDS = range(int(os.environ.get("KEEL_TEST_SEEDS", "2")))
+SCRIPT = 'echo "$(basename $0) $NODE_OPTIONS" > "$INIT_CWD/ran"'
+ALLOWED = "allowBuilds", {"NAME": True}
+SETTINGS = [
+    *(ALLOWED, ("allowBuilds", {"NAME": False}), ("ignoreScripts", True)),
+    *(("onlyBuiltDependencies", ["NAME"]), ("onlyBuiltDependencies", [])),
+    *(("dangerouslyAllowAllBuilds", True), ("ignoredBuiltDependencies", ["other"])),
+    *(("scriptShell", "/bin/bash"), ("scriptShell", "${SHELL_OF_BUILDS}")),
+    *(("nodeOptions", "--title=a"), ("nodeOptions", "${NOTHING:-} --title=b")),
+]
+PLACES = "workspace", "workspace", "kebab", "field", "user", "npmrc", "variable"
+
+
+def with_addon(site, app, script=SCRIPT):
+    fields = {"scripts": {"install": script}, "bin": {"own": "index.js"}}
+    site.upstream.add_npm(app.name, fields=fields).update(fields)
+    files = {"package.json": {"dependencies": {app.name: "1"}}, "pnpm-workspace.yaml": {}}
+    app.project = write_files(app.folder / "own", files)
+    lock(app)
+
+
+def outcomes(app, stated):
+    """Of pnpm's install and of keel's, and whether keel has done without pnpm."""
+    places = {it: {} for it in PLACES}
+    for place, name, value in json.loads(json.dumps(stated).replace("NAME", app.name)):
+        is_kebab = place in ("kebab", "npmrc", "variable")
+        places[place][re.sub("([A-Z])", r"-\1", name).lower() if is_kebab else name] = value
+    npmrc, variables = (
+        {name: str(it).replace("True", "true") for name, it in each if type(it) in (str, bool)}
+        for each in (places["npmrc"].items(), places["variable"].items())
+    )
+    files = {
+        "package.json": {"dependencies": {app.name: "1"}, "pnpm": places["field"]},
+        "pnpm-workspace.yaml": {"strictDepBuilds": False} | places["workspace"] | places["kebab"],
+        ".npmrc": "".join(f"{name}={it}\n" for name, it in npmrc.items()),
+    }
+    write_files(app.project, files)
+    write_files(app.user, {".config/pnpm/config.yaml": places["user"]})
+    env = {"SHELL_OF_BUILDS": "/bin/bash", "XDG_CONFIG_HOME": str(app.user / ".config")}
+    for name, value in variables.items():
+        env |= {f"{it}_config_{name.replace('-', '_')}": value for it in ("npm", "pnpm")}
+    found = []
+    own = "pnpm", "install", "--frozen-lockfile", "--config.side-effects-cache=false"
+    for words in (own, (*app.cluster.program, "install")):
+        for folder in (app.project / "node_modules", *app.home.glob("run/caches/vetted/npm/pnpm*")):
+            shutil.rmtree(folder, ignore_errors=True)  # with pnpm's cache of builds
+        (ran := app.project / "ran").unlink(missing_ok=True)
+        said = app.plain(*words, env=env, code=None)
+        found.append((bool(said.returncode), ran.exists() and ran.read_text()))
+    return *found, "so running `" not in said.stderr
+
+
+CASES = {
+    "pnpm10": [
+        [("workspace", *ALLOWED), ("field", "allowBuilds", {"NAME": False})],
+        [("workspace", "onlyBuiltDependencies", ["NAME"]), ("field", "onlyBuiltDependencies", [])],
+        [("npmrc", "dangerouslyAllowAllBuilds", True), ("field", "onlyBuiltDependencies", [])],
+        [("kebab", "dangerouslyAllowAllBuilds", True)],
+        [("workspace", *ALLOWED), ("workspace", "scriptShell", "${SHELL_OF_BUILDS}")],
+    ],
+    "pnpm": [
+        [("user", *ALLOWED)],
+        [("kebab", "dangerouslyAllowAllBuilds", True)],
+        [("workspace", *ALLOWED), ("workspace", "nodeOptions", "${NOTHING:-} --title=b")],
+    ],
+}
+
+
+@pytest.mark.parametrize("installer", CASES)
+def test_a_setting_counts_only_where_and_as_pnpm_reads_it(site, app, installer):
+    with_addon(site, app)
+    for stated in CASES[installer]:
+        expected, found, _ = outcomes(app, stated)
+        assert found == expected, stated
+
+
+@pytest.mark.parametrize("installer", ["pnpm", "pnpm11"])
+def test_what_pnpm_takes_from_the_users_file_stays_with_keel(site, app, installer):
+    with_addon(site, app)
+    for stated in (
+        [("user", "dangerouslyAllowAllBuilds", True), ("user", "scriptShell", "/bin/bash")],
+        [("workspace", *ALLOWED), ("user", "ignoreScripts", True)],
+    ):
+        expected, found, is_keels = outcomes(app, stated)
+        assert found == expected and is_keels, stated
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("installer", ["pnpm", "pnpm11", "pnpm10"])
+def test_random_settings_in_random_places(site, app, installer, seed):
+    with_addon(site, app)
+    chance = random.Random(f"{installer} {seed}")
+    for _ in range(4):
+        stated = [("workspace", *ALLOWED)] * (chance.random() < 0.5)
+        stated += [(chance.choice(PLACES), *it) for it in chance.sample(SETTINGS, 2)]
+        expected, found, _ = outcomes(app, stated)
+        assert found == expected, stated
+
+
+@pytest.mark.parametrize("installer", ["pnpm"])
+def test_a_kill_while_pnpm_runs_loses_no_command_of_the_users(site, app, installer):
+    waits = 'touch "$INIT_CWD/ran"; until test -e "$INIT_CWD/go"; do sleep 0.1; done'
+    with_addon(site, app, waits)
+    write_files(app.project, {"pnpm-workspace.yaml": {"allowBuilds": {app.name: True}}})
+    app.keel("install", "--ignore-scripts")
+    commands = app.project / "node_modules/.bin"
+    (commands / "deploy").write_text("the user's")
+    (commands / "linked").symlink_to("../../not-built-yet")
+    words = *app.cluster.program, "install"
+    with Popen(words, cwd=app.project, env=app.env, start_new_session=True) as install:
+        try:
+            eventually((app.project / "ran").exists, 240)
+        finally:
+            os.killpg(install.pid, signal.SIGKILL)
+            (app.project / "go").touch()
+    app.keel("install")
+    assert (commands / "deploy").read_text() == "the user's" and (commands / "linked").is_symlink()
+    assert not (app.project / "node_modules/.keel-commands").exists()
