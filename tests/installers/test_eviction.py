@@ -6,6 +6,9 @@ import zipfile
 
 import pytest
 
+from keelmirror.ecosystems.targets import Target
+from keelmirror.toolchains.installers.eviction import Eviction
+from keelmirror.toolchains.pypi.installers.poetry import Poetry
 from tests.installers.test_foreign_downloads import java, rust, site
 from tests.installers.test_js_leftovers import js, using
 from tests.installers.test_trigger import in_shell
@@ -218,3 +221,13 @@ def test_settings_that_are_saved_in_gradles_home_outlast_a_stop(js, name):
     trial.run("sh", "-c", f"echo other > {path}.more")
     (trial.home / "run/caches/maven.served").unlink()  # so that all of the cache is erased
     assert trial.run("sh", "-c", f"cat {path} {path}.more").stdout == "secret\nother\n"
+
+
+def test_a_stop_leaves_poetry_the_folders_in_which_it_is_working(tmp_path):
+    names = "a/tmp1234", "b/valid-1.0.tar.gz", "b/valid-1.0-py3-none-any.whl", "c/bad-1.0.tar.gz"
+    files = [tmp_path / "poetry/artifacts/1/2/3" / it for it in names]
+    for file in files:
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(file.name)
+    stopped = Eviction({Target("pypi", "bad", "1.0", filename=files[3].name): 1}, [])
+    assert {*Poetry().evict(tmp_path, stopped)} == {*files[2:]}

@@ -88,11 +88,13 @@ def test_below_a_long_command_each_install_needs_a_mirrors_answer(make_cluster, 
     trial = Trial(cluster := make_cluster(mirrors=1, workers=1, max_age=900), tmp_path)
     with trial.stack:
         py = Python(trial, "uv")
-        archive, install = py.bad_wheel(), f"{BIN}/uv pip install --target"
-        steps = {"install": f"{install} second {archive}", "copy": "cp -r first second"}
+        py.bad_wheel()
+        trial.run(*py.pip, "download", "-d", "wheels", py.name)
+        install = f"{BIN}/uv pip install --no-index --find-links wheels {py.name} --target"
+        steps = {"install": f"{install} second", "copy": "cp -r first second"}
         use = f"PYTHONPATH={{}} {py.python} -c 'import {py.name}; print(\"it ran\")'".format
         with shell(trial) as run:
-            assert "it ran" in run(f"{install} first {archive} && {use('first')}")[1]
+            assert "it ran" in run(f"{install} first && {use('first')}")[1]
             cluster.kill(*cluster.names("mirror"))
             assert "it ran" not in run(f"{steps[step]} && {use('second')}")[1]
             assert "it ran" in run(use("first"))[1]

@@ -90,3 +90,12 @@ def test_a_locked_address_gives_no_file_that_the_catalog_lacks(pdm, by_url):
     pdm.publish(archive)
     pdm.keel("install")
     assert [*pdm.project.glob(f".venv/lib/*/*/{pdm.name}/*.py")]
+
+
+def test_a_cache_that_a_job_names_is_not_used(pdm):
+    """No stop would reach what PDM has built or unpacked there."""
+    pdm.publish(wheel(pdm.dist, pdm.name, "1.0.0"))
+    pdm.env["PDM_CACHE_DIR"] = str(own := pdm.folder / "own")
+    project = installed(pdm, "one", pdm.name)
+    assert next(project.glob(f".venv/lib/*/*/{pdm.name}/*.py")).resolve().is_relative_to(pdm.home)
+    assert not own.exists()

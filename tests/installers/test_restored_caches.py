@@ -232,7 +232,10 @@ def test_a_folder_that_a_restore_adds_to_a_tool_does_not_run_under_no_name(trial
     (folder / "package.json").write_text("{}")
     (folder / "index.js").write_text("console.log('the added one')")
     restore = f"at={private}; rm -r $at; {RESTORES['cp -a']}"
-    assert trial.run("sh", "-ec", f"{restore}; {command}").stdout.strip() == "its own"
+    trial.run("sh", "-ec", restore)
+    by_path = f"node {private}/*/node_modules/{js.name}/cli.js"
+    assert "added" not in trial.run("sh", "-c", by_path, code=None).stdout
+    assert trial.run("sh", "-ec", command).stdout.strip() == "its own"
 
 
 UNPACKS_A_FILE = """#!/usr/bin/env node

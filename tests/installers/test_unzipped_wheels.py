@@ -45,9 +45,10 @@ def test_a_fork_with_the_stopped_version_is_installed_and_compiled(py):
 
 
 def test_the_files_of_a_local_wheel_are_found_by_a_stop_of_its_digest(py):
-    trial, archive = py.trial, wheel(py.trial.folder / "vendor", py.name, "1.0.0")
+    trial, archive = py.trial, wheel(py.trial.folder / "vendor", name := f"{py.name}own", "1.0.0")
     trial.run(sys.executable, "-m", "zipfile", "-e", archive, "unzipped")
-    use = f"cp -r unzipped $0 && PYTHONPATH=$0 {sys.executable} -c 'import {module_name(py.name)}'"
+    trial.plain("tar", "-czf", "layer.tgz", "-C", "unzipped", ".")
+    use = f"mkdir $0; tar -C $0 -xzf layer.tgz; cd $0; {sys.executable} -c 'import {name}'"
     trial.run("sh", "-c", use, "first")
     trial.cluster.revoke(f"sha256:{sha256(archive)}", reason=REASON, code=None)
     said = trial.run("sh", "-c", f"{use} && echo it ran", "second", code=3)

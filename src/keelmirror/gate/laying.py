@@ -33,9 +33,15 @@ class Makers:
         self._of[path] = None if is_keeper(pid) else (call, is_installer)
 
     def is_installers(self, package: str, consulted: dict[bytes, set[str]]) -> bool:
-        """One that keel does not know shows itself by looking for its notes in that tree."""
-        maker = self._maker_of(package)
-        return bool(maker and (maker[1] or marks.tree_of(package) in consulted.get(maker[0], ())))
+        """One that keel does not know shows itself by reading its notes, in that tree or in its
+        cache.
+        """
+        if not (maker := self._maker_of(package)) or maker[1]:
+            return bool(maker)
+        read, name = [*consulted.get(maker[0], ())], package.rpartition(f"/{marks.MODULES}/")[2]
+        cached = (it for it in read if it.endswith(f"/{name}"))
+        has_cache = any(os.path.exists(f"{it}/.yarn-metadata.json") for it in cached)
+        return has_cache or marks.tree_of(package) in read
 
     def may_be_installers(self, package: str, since: int) -> bool:
         """Of Python's, by a note that was written anew. A copy as a rule keeps its date."""

@@ -36,6 +36,7 @@ _EXEMPTIONS = ("no_proxy", "NO_PROXY", "all_proxy", "ALL_PROXY")
 _BUNDLES = ("SSL_CERT_FILE", "REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE")
 _CERTIFICATES = (*_BUNDLES, *(it for each in TOOLCHAINS.values() for it in each.ca_variables))
 _SYSTEM_BUNDLES = ("/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt")
+_PDM = "PDM_CACHE_DIR"  # which outranks its settings. PDM is no `Installer`
 _HASHED = f"{'[0-9a-f]' * 8}.[0-9]"  # the names by which OpenSSL finds certificates in a folder
 _SYSTEM_FOLDER = "/etc/ssl/certs"
 # What is in the user's cache folder and is no package stays there.
@@ -89,7 +90,7 @@ def baseline(
 
 
 def cache_settings(caches: Path, only: Installer | None = None) -> Changes:
-    folders = {} if only else {"XDG_CACHE_HOME": caches / OTHER}
+    folders = {} if only else {"XDG_CACHE_HOME": caches / OTHER, _PDM: caches / OTHER / "pdm"}
     for installer in [only] if only else INSTALLERS:
         folders |= installer.caches(caches / installer.ecosystem)
     return {name: str(folder) for name, folder in folders.items()}

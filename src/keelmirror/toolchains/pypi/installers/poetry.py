@@ -52,12 +52,16 @@ class Poetry(Installer, NeedsProxy):
         return [cwd / _environments_folder(call, project_of(call))]
 
     def evict(self, cache: Path, stopped: Eviction) -> Iterable[Path]:
-        """A wheel that it has built lies beside its source, and goes with that."""
-        files = [*cache.glob("poetry/artifacts/*/*/*/*/*")]
-        yield from (it.parent for it in stopped.archives_among(files))
+        """A wheel that it has built lies beside its source, and may hold any package's code. A
+        running Poetry downloads and builds into those folders, so only whole files go.
+        """
+        files = [it for it in cache.glob("poetry/artifacts/*/*/*/*/*") if it.suffix]
+        yield from stopped.archives_among(files)
+        built_in = {it.parent for it in files if it.suffix != ".whl"}
         for path in files:
-            if path.suffix != ".whl" or stopped.may_be_in([file_target(path.name)]):
-                yield path.parent
+            is_build = path.suffix == ".whl" and path.parent in built_in
+            if is_build or stopped.may_be_in([file_target(path.name)]):
+                yield path
         yield from all_but(cache / "poetry", "artifacts")
 
     def baseline(self, env: Mapping[str, str], access: AgentAccess) -> Changes:
