@@ -87,6 +87,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Backups, restores and upgrades
 
+- [how-settings-merge](how-settings-merge.md): Each group of settings has a rule for merging, and restrictions and rules merge one by one.
 - [lost-history](lost-history.md): A mirror's beat proves lost history, and the authority stops signing.
 - [never-lose-by-recovering](never-lose-by-recovering.md): Backups, restores and repairs that lose nothing.
 - [what-an-older-copy-may-decide](what-an-older-copy-may-decide.md): What an old backup or copy of the folder may decide.

@@ -271,3 +271,36 @@ def test_intake_loses_only_what_was_taken_out_of_the_file(base, own, wanted):
     alone = merged_intake(base, base, wanted)
     assert [*alone.upstreams.items()] == [*wanted.upstreams.items()]
     assert alone.min_age == wanted.min_age
+
+
+def test_the_order_of_the_upstreams_is_applied_and_a_nodes_own_stays_ahead(site):
+    def order():
+        return [*site.cluster.node_config("in1").intake.upstreams]
+
+    site.start("auth")
+    upstreams = dict.fromkeys(("pypi:vendor", "pypi:team"), "http://127.0.0.1:9")
+    site.top["intake"] = {"upstreams": upstreams}
+    site.add("intake", "in1")
+    site.apply()
+    own = site.cluster.node_config("in1").intake
+    edited = {"pypi:corp": "http://127.0.0.1:8"} | own.upstreams
+    site.cluster.configure("in1", intake=msgspec.structs.replace(own, upstreams=edited))
+    upstreams["npm"] = "http://127.0.0.1:9"
+    site.apply()
+    assert order() == ["pypi:corp", "pypi:vendor", "pypi:team", "npm"]
+    upstreams["pypi:vendor"] = upstreams.pop("pypi:vendor")
+    assert "in the order pypi:corp, pypi:team" in site.apply().stdout
+    assert order() == ["pypi:corp", "pypi:team", "npm", "pypi:vendor"]
+
+
+def test_a_change_of_the_stores_that_was_not_written_is_found_again(site, monkeypatch):
+    def fail(*_):
+        raise OSError("no space left")
+
+    stores = tuple(StoreConfig(it, it, f"https://{it}.invalid", "bucket", "k", "k") for it in "ab")
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="space"):
+        patch.setattr("keelmirror.cluster.deployment._write_toml", fail)
+        site.cluster.deployment.store_stores(stores)
+    deployment = site.cluster.deployment
+    change = plan(deployment, msgspec.structs.replace(deployment.topology, stores=stores))
+    assert [it.name for it in change.changed] == ["auth"]

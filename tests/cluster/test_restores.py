@@ -13,7 +13,7 @@ from keelmirror.authority.replication.log_tail import log_path
 from keelmirror.authority.replication.member import marker_path
 from keelmirror.consensus.log import Save
 from keelmirror.consensus.store import LogStore
-from keelmirror.wire.writes import Describe
+from keelmirror.wire.writes import Describe, Stop
 from tests.support.authority import (
     blob,
     copy_disk,
@@ -245,6 +245,23 @@ def test_a_mirror_keeps_its_revocation_until_all_its_signers_are_replaced(backed
     assert blob(cluster, A, BAD)[0] == 200  # no majority of its signers is trusted any more
     admin(cluster, "rotate-key", second)
     healthy(cluster, M, status(cluster, A)["version"])
+
+
+def test_what_a_left_out_mirror_knows_outlasts_all_the_keys_that_signed_it(backed_up, backup):
+    cluster = backed_up(mirrors=2)
+    cluster.kill("mirror-1")
+    revoke_bad(cluster, M)
+    healthy(cluster, M, write(cluster, Stop("hold", "pkg:pypi/good@1.0", "suspect")).version)
+    restore_without_mirrors(cluster, backup)
+    cluster.start("mirror-1")
+    admin(cluster, "rotate-key", A)
+    cluster.start(M, wait=False)
+    fetch(cluster, "bad", code=3)
+    eventually(lambda: "may not have been confirmed" in warnings(cluster, A))
+    eventually(lambda: "hold pkg:pypi/good@1.0" in warnings(cluster, M))
+    write(cluster, Stop("hold", "pkg:pypi/good@1.0", "suspect"))
+    healthy(cluster, M, status(cluster, A)["version"])
+    assert blob(cluster, M, BAD)[0] != 200
 
 
 def test_a_mirror_that_cannot_be_merged_is_satisfied_by_what_it_names(backed_up, backup):

@@ -150,3 +150,10 @@ def test_an_imports_own_dates_count(tmp_path):
     project, order = Project(tmp_path, "pypi"), ["1.0", "2.0", "2.1", "3.0", "1.1"]
     project.take_in({it: NOW - DAY * (50 - at) for at, it in enumerate(order)}, NOW)
     assert project.pruned(2) == {"1.0", "2.0", "2.1"}
+
+
+def test_nothing_is_pruned_of_a_project_that_got_a_stop_since_the_choice(tmp_path):
+    (project := Project(tmp_path, "pypi")).publish("1 2")
+    op = Delete(project.purl("1"), 1, project.history.version, prunes=True)
+    project.history.write(Stop("revoke", project.purl("2"), "bad"), op)
+    assert project.pruned(0) == {"1"}

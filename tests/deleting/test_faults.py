@@ -1,5 +1,6 @@
 """Deleting and freeing under kills, beside publishes of the same bytes, and across restores."""
 
+import asyncio
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,9 @@ from threading import Event
 import pytest
 
 from keelmirror.blobs.store import BlobStore
-from keelmirror.wire.writes import Delete
+from keelmirror.client.writer import Writer
+from keelmirror.cluster.operations import operating
+from keelmirror.wire.writes import Delete, Publish, Write
 from tests.deleting.commands import delete, fetch, is_deleted, keep_deleted, prune
 from tests.support.authority import blob, has_bytes, healthy, leader, publish, status, upload, write
 from tests.support.cluster import eventually
@@ -157,8 +160,9 @@ def test_the_steps_for_a_full_disk_free_the_bytes(cluster):
     for name in "abc":
         publish(cluster, [upload(name)])
         delete(cluster, f"pkg:pypi/{name}@1.0")
-        keep_deleted(cluster, 0)
-        keep_deleted(cluster, 3600)
+        with operating(cluster.folder, None, 120) as operator:  # quicker than two commands
+            operator.set_keep_deleted(0)
+            operator.set_keep_deleted(3600)
         assert is_all_freed(cluster)
 
 
@@ -203,3 +207,33 @@ def test_the_stores_keep_deleted_bytes_until_they_are_freed(make_cluster, tmp_pa
         for bucket in buckets:
             arrives(bucket, item)
         assert has_bytes(cluster, "authority-0", item)  # in case a delete is still on its way
+
+
+def test_a_publish_that_is_sent_again_leaves_a_later_deletion_alone(cluster):
+    def send_again(sent_at):
+        async def send():
+            async with Writer(cluster.admin_config, 120) as writer:
+                resent = Write([Publish(item.entry)], sent_at=sent_at)
+                await writer._on_leader(lambda url, dog: writer._send(url, resent, dog))
+
+        asyncio.run(send())
+
+    before = write(cluster).version
+    publish(cluster, [item := upload("leaked")])
+    deleted = delete(cluster, target := "pkg:pypi/leaked@1.0")["version"]
+    send_again(before)
+    assert is_deleted(cluster, target)
+    send_again(deleted)  # another command's, whose first attempt was not saved
+    fetch(cluster, target)
+
+
+def test_a_deletion_waits_for_a_replica_as_long_as_it_is_told(cluster):
+    publish(cluster, [upload("a")])
+    cluster.stop("authority-0")
+    began = time.monotonic()
+    delete(cluster, "pkg:pypi/a@1.0", "--timeout=6", code=1)
+    assert time.monotonic() - began > 5
+    with ThreadPoolExecutor() as pool:
+        deleting = pool.submit(delete, cluster, "pkg:pypi/a@1.0", "--timeout=200")
+        cluster.start("authority-0")
+    assert deleting.result()["deleted"]

@@ -15,6 +15,12 @@ from keelmirror.verify.leaves import (
     own_key,
 )
 
+LEFT_OUT = "authority", "left-out"  # the nodes that a restore did not hear, until each is back
+
+
+def left_out(view: View) -> list[str]:
+    return (view.setting(*LEFT_OUT) or b"").decode().split()
+
 
 def count_lacking(old: View, new: View) -> int:
     """Leaves are never deleted, and each write adds a line to the audit log. So this is 0 only

@@ -139,7 +139,14 @@ def differences(old: IntakeConfig, new: IntakeConfig) -> Iterator[str]:
     before, after = _entries(old), _entries(new)
     yield from (f"no longer has {it}" for it in before if it not in after)
     yield from (f"has {it}" for it in after if it not in before)
-    if before == after or (old.authorization, old.proxy) != (new.authorization, new.proxy):
+    order = [it for it in new.upstreams if it in old.upstreams]
+    is_reordered = order != [it for it in old.upstreams if it in new.upstreams]
+    if is_reordered:
+        yield f"asks its upstreams in the order {', '.join(new.upstreams)}"
+    if (before == after and not is_reordered) or (old.authorization, old.proxy) != (
+        new.authorization,
+        new.proxy,
+    ):
         yield "has other logins or settings"
 
 

@@ -4,6 +4,7 @@ The file changes what it has declared. What it has never named stays: a node fro
 add-mirror`, the stores of `keel admin set-stores`, and intake's settings in a node.toml.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from typing import Any, Literal
@@ -134,7 +135,7 @@ def _plan_intakes(deployment: Deployment, change: Change) -> None:
         merged = merged_intake(base, joined, new.intake)
         if not own:
             change.first_intakes[node.name] = merged
-        elif merged != own:
+        elif merged != own or [*merged.upstreams] != [*own.upstreams]:
             change.intakes[node.name] = own, merged
 
 
@@ -146,10 +147,12 @@ def _with_additions(base: IntakeConfig, own: IntakeConfig, other: IntakeConfig) 
             return ours
         if isinstance(ours, dict):
             new = {key: it for key, it in theirs.items() if it != old.get(key)}
-            return ours | {
+            values = ours | {
                 key: added(old.get(key, type(it)()), ours[key], it) if key in ours else it
                 for key, it in new.items()
             }
+            order = _woven([*ours], [it for it in theirs if it in values], ahead=False)
+            return {key: values[key] for key in order}
         if isinstance(ours, tuple):
             return tuple(dict.fromkeys((*ours, *(it for it in theirs if it not in old))))
         return ours
@@ -235,16 +238,38 @@ def merged_intake(base: IntakeConfig, own: IntakeConfig, wanted: IntakeConfig) -
     ).checked()
 
 
+def _ordered(base: Collection[str], own: Collection[str], wanted: Collection[str]) -> list[str]:
+    """The first upstream that has a name supplies it, so a node's own order stays if it can."""
+    if [it for it in wanted if it in base] == [it for it in base if it in wanted]:
+        return _woven([*own], [*wanted], ahead=False)
+    return _woven([*wanted], [*own], ahead=True)
+
+
+def _woven(order: list[str], other: list[str], *, ahead: bool) -> list[str]:
+    """With the keys that only `other` has, each before all that follow it there.
+
+    With `ahead`, it goes no further back than it was, and otherwise as far back as it can.
+    """
+    found = [*order]
+    for at in reversed(range(len(other))):
+        if other[at] not in found:
+            places = [found.index(it) for it in other[at + 1 :]]
+            known = [found.index(it) + 1 for it in other[:at] if it in found and ahead]
+            found.insert(min([*places, max(known, default=0) if ahead else len(found)]), other[at])
+    return found
+
+
 def _merged(base: Any, own: Any, wanted: Any) -> Any:
     if isinstance(wanted, dict):
         if [*wanted.items()] == [*base.items()]:
             return own
         kept = {key: it for key, it in own.items() if key not in base and key not in wanted}
         taken = (key for key in wanted if key in own or wanted[key] != base.get(key))
-        return {
+        values = kept | {
             key: _merged(base.get(key, type(wanted[key])()), own.get(key, wanted[key]), wanted[key])
             for key in taken
-        } | kept
+        }
+        return {key: values[key] for key in _ordered(base, own, wanted) if key in values}
     if isinstance(wanted, tuple):
         staying = (it for it in own if it in wanted or it not in base)
         return tuple(dict.fromkeys((*staying, *(it for it in wanted if it not in base))))

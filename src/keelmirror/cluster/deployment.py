@@ -234,11 +234,13 @@ class Deployment:
         written = tuple(store for it in configs.values() for store in it.stores)
         admin = self.client_config(admin=True)
         check_change(self.folder, admin, self.topology.stores, stores, written, give_up_files)
-        self._set_topology(stores=stores)
         for name, config in configs.items():
             if config.stores != stores:
                 _write_toml(self.node_file(name), msgspec.structs.replace(config, stores=stores))
                 changed.append(name)
+        self._set_topology(
+            stores=stores
+        )  # last, so that after a crash the difference is found again
         return changed
 
     def reconfigure(self, wanted: Topology, intakes: dict[str, IntakeConfig]) -> None:

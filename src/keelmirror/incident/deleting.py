@@ -1,6 +1,7 @@
 """Having the nodes choose what to delete, and saving that."""
 
 import asyncio
+import re
 import time
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -34,6 +35,7 @@ from keelmirror.wire.writes import MAX_OPS, Delete
 
 RETRY_SECONDS = 0.5
 QUERIES_AT_ONCE = 4
+_REFUSED = re.compile(r"\bHTTP 40[13]\b")  # in why a replica gives no status
 FINAL = 400, 404, 413
 CHANGED = "it has changed since it was chosen"
 
@@ -111,9 +113,12 @@ class Deletions:
         replicas, deadline = replace(self.config, mirrors=()), time.monotonic() + self.timeout
         try:
             while True:
-                url, status, trouble = await furthest(
-                    replicas, time.monotonic() + 2 * self.timeout, "no replica answers"
-                )
+                try:
+                    soon = time.monotonic() + 2 * max(deadline - time.monotonic(), RETRY_SECONDS)
+                    url, status, trouble = await furthest(replicas, soon, "no replica answers")
+                except KeelError as error:
+                    if not replicas.authorities or _REFUSED.search(trouble := str(error)):
+                        raise
                 try:
                     if not trouble:
                         return await read_parts(
@@ -126,7 +131,7 @@ class Deletions:
                     if isinstance(error, HttpError) and error.status in FINAL:
                         upgrade = ": upgrade, and run `keel admin finish-upgrade`"
                         raise KeelError(trouble + upgrade * (error.status == 404)) from None
-                if time.monotonic() + 2 * RETRY_SECONDS > deadline:
+                if time.monotonic() + RETRY_SECONDS > deadline:
                     raise KeelError(f"nothing was changed, since {trouble}")
                 await asyncio.sleep(RETRY_SECONDS)
         finally:

@@ -4,6 +4,7 @@ A merge is a run of steps, which a stopped replica and a leader take alike. It c
 is repeated, and the audit log comes last, so one that was broken off can start again.
 """
 
+import dataclasses
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
@@ -13,10 +14,26 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from keelmirror.authority.recovery import merged_holds, merged_images, merged_values
+from keelmirror.authority.recovery import (
+    merged_holds,
+    merged_images,
+    merged_rights,
+    merged_settings,
+    merged_values,
+)
 from keelmirror.authority.recovery.editor import Editor
+from keelmirror.authority.recovery.merged_rights import UNKNOWN, Trail
+from keelmirror.authority.recovery.merged_settings import Rivals
 from keelmirror.authority.recovery.merged_values import Histories
-from keelmirror.authority.rules import deleting, logins, migration, own_builds, sparing
+from keelmirror.authority.rules import (
+    deleting,
+    logins,
+    migration,
+    own_builds,
+    policy,
+    policy_changes,
+    sparing,
+)
 from keelmirror.authority.rules.marking import active, add, dropped, free_former, mark, sweep
 from keelmirror.authority.rules.overlay import Overlay, same_name
 from keelmirror.authority.rules.reservations import RESERVED
@@ -58,11 +75,13 @@ from keelmirror.verify.leaves import (
     tombstone_key,
 )
 from keelmirror.verify.verdict import is_stopped
+from keelmirror.wire.policy import APPLIED_SETTING, decode_applied
 from keelmirror.wire.writes import MAX_REASON, SignOut
 
 _Holder = Entry | Release | Project | HeldBytes
 
 Look = Callable[[], AbstractContextManager[View]]  # at the newest version of a catalog
+CONTESTED = "both histories of a restore had changed this, and the stricter stands: "
 
 
 @dataclass
@@ -72,6 +91,7 @@ class Merged:
     clashes: list[str] = field(default_factory=list)  # file names with other bytes in another
     dropped: list[str] = field(default_factory=list)  # an upstream's files, under another's name
     overruled: list[str] = field(default_factory=list)  # changes that gave way to later ones
+    contested: list[str] = field(default_factory=list)  # settings of which the stricter stands
     unconfirmed: list[str] = field(default_factory=list)  # held for what a log's tail had
     tails: list[str] = field(default_factory=list)  # the names of those entries
     lost: list[str] = field(default_factory=list)  # the other writes there
@@ -83,6 +103,7 @@ class Merged:
             *(f"dropped, as its name belongs to another source: {it}" for it in self.dropped),
             *(f"undone by a later change in another history: {it}" for it in self.overruled),
             *(f"left out, as it may not have been confirmed: {it}" for it in self.lost),
+            *(CONTESTED + it for it in dict.fromkeys(self.contested)),
         ]
 
 
@@ -101,6 +122,8 @@ class _Change:
     latest: str | None = None  # as one history implies it, if the other has written it down
     date: int = 0  # saved beside a setting
     released: tuple[Hold, ...] = ()  # passed on by an index that one history has since released
+    trail: Trail = UNKNOWN  # of a setting whose parts merge one by one
+    judged_by: frozenset[str] = frozenset()  # the licences that their history has looked for
 
 
 def merge(ours: Editor, theirs: Editor, merged: Merged) -> None:
@@ -124,7 +147,7 @@ class Merge:
 
     def stages(self) -> list[Iterator[Edit]]:
         """Each is planned as it is read, so save all the steps of one before reading the next."""
-        stages = self._leaves, self._parts, self._decided_files, self._audit_log
+        stages = self._leaves, self._parts, self._decided_files, self._judging, self._audit_log
         first = chain(self._sources(), self._unseen_versions(), self._unseen_holds())
         first = chain(self._format(), first)
         return [chain(first, self._unread_variants()), *(stage() for stage in stages)]
@@ -202,13 +225,26 @@ class Merge:
         other, of_bytes = self._theirs.plan.view, list[Edit]()
         released = defaultdict[Hold, list[bytes]](list)
         with self._ours() as view:
-            histories = Histories(Unshared.of(view, other), self._theirs_did, [])
+            ended = merged_rights.waivers_ended(view), merged_rights.waivers_ended(other)
+            histories = Histories(Unshared.of(view, other), self._theirs_did, [], [], ended)
+            # First, since each of their files is taken under the policy that results.
+            if rules := other.setting(*APPLIED_SETTING):
+                key, leaf = setting_key(*APPLIED_SETTING), Setting(*APPLIED_SETTING, rules)
+                if leaf not in view.at(key):
+                    yield Edit(
+                        partial(_take, self._compare(view, histories, key, leaf), self._merged)
+                    )
+            judged_by, settings = policy_changes.licenses_read(Overlay(other)), {APPLIED_SETTING}
             for key, their in other.leaves():
                 if isinstance(their, AuditEvent) or their in view.at(key):
                     continue
                 if type(their) is Setting:
                     key, their = _dated_by(other, key, their)
+                    if (their.group, their.name) in settings:
+                        continue
+                    settings.add((their.group, their.name))
                 change = self._compare(view, histories, key, their)
+                change = dataclasses.replace(change, judged_by=judged_by)
                 yield from self._sparing(view, change)
                 if change.holds or change.date or _result(change, change.seen) != change.seen:
                     step = Edit(partial(_take, change, self._merged))
@@ -225,7 +261,8 @@ class Merge:
         other, ours_did, did = self._theirs.plan.view, histories.ours, histories.theirs
         seen = next((it for it in view.at(key) if same_name(it, their)), None)
         if type(their) is Setting:
-            return _Change(key, their, seen, histories, date=_date_of(other, their))
+            trail = Trail.of(view, other, key) if merged_settings.has_trail(their) else UNKNOWN
+            return _Change(key, their, seen, histories, date=_date_of(other, their), trail=trail)
         released = (
             *merged_images.released_above(view, ours_did, seen, did, their),
             *merged_images.released_above(other, did, their, ours_did, seen),
@@ -285,11 +322,24 @@ class Merge:
         yield from self._unseen_versions()  # again, since an older release may have come meanwhile
         yield from self._variants
 
+    def _judging(self) -> Iterator[Edit]:
+        """Their files, waivers and flaws have yet to meet ours."""
+        if self._theirs_did.lines or self._merged.added:
+            denied = policy.applied(self._theirs.plan).policy.deny_licenses
+            yield Edit(partial(_judge_again, denied if self._theirs_did.lines else ()))
+
     def _audit_log(self) -> Iterator[Edit]:
         for key in reversed(self._theirs_did.lines):
             for event in self._theirs.plan.view.at(key):
                 assert isinstance(event, AuditEvent)
                 yield Edit(partial(_take_line, key, event, self._merged))
+
+
+def _judge_again(denied: tuple[str, ...], plan: Overlay) -> None:
+    """Licences are read again only if their history may have held a file for an allowed one."""
+    own = policy.applied(plan).policy.deny_licenses
+    if plan.setting(*APPLIED_SETTING):
+        policy_changes.start_pass(plan, licenses=not {*denied} <= {*own})
 
 
 def _hold_unseen(key: bytes, file: Entry, merged: Merged, plan: Overlay) -> None:
@@ -350,10 +400,14 @@ def _take(change: _Change, merged: Merged, plan: Overlay) -> None:
         leaf = deleting.bare(leaf)
     merged.blobs += {*blobs_named([leaf])}.difference(blobs_named([old] if old else []))
     if type(leaf) is Entry:
+        if not (type(old) is Entry and old.has_bytes):
+            leaf = policy_changes.held_unless_read(plan, leaf, change.judged_by)
         add(plan, key, leaf)
         if leaf.is_kept:
             deleting.note_unfreed(plan, leaf)
         return
+    if type(leaf) is Setting and (leaf.group, leaf.name) == APPLIED_SETTING:
+        policy_changes.replace_policy(plan, decode_applied(leaf.value))
     plan.put(key, leaf)
     if isinstance(leaf, Tombstone | HeldBytes):
         _derive_again(leaf.digest, plan)
@@ -374,12 +428,16 @@ def _in_our_versions(hold: Hold, version: int) -> Hold:
 def _result(change: _Change, old: Leaf | None, merged: Merged | None = None, date: int = 0) -> Leaf:
     """`date` is that of our setting."""
     key, their, merged = change.key, change.their, merged or Merged()
-    histories = change.histories._replace(overruled=merged.overruled)
+    histories = change.histories._replace(overruled=merged.overruled, contested=merged.contested)
     if type(their) is Setting:
         assert isinstance(old, Setting | None)
-        if old and old != change.seen and their.group == CLUSTER_SETTINGS and change.date <= date:
-            return old  # it has been set since this was planned
-        return merged_values.setting(histories, key, old, their, (date, change.date))
+        trail = change.trail if old == change.seen else UNKNOWN  # or it was set since the planning
+        is_whole = their.group == CLUSTER_SETTINGS and not merged_settings.has_trail(their)
+        if old and old != change.seen and is_whole and change.date <= date:
+            return old
+        values = old.value if old else None, their.value
+        rivals = Rivals(histories, key, their.name, *values, (date, change.date), trail)
+        return replace(their, value=merged_settings.rule_for(their.group)(rivals))
     if type(old) is Entry and type(their) is Entry and _differ_by_deletion(old, their):
         old_or_theirs: Leaf | None = merged_values.with_deletion(histories, key, old, their)
     else:

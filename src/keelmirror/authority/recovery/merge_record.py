@@ -3,9 +3,10 @@
 from collections.abc import Iterable, Iterator
 from functools import partial
 from hashlib import sha256
+from itertools import islice
 
-from keelmirror.authority.recovery.merge import Merged
-from keelmirror.authority.recovery.merged_values import ALERTED, alerted, alerting
+from keelmirror.authority.recovery.merge import CONTESTED, Merged
+from keelmirror.authority.recovery.merged_settings import ALERTED, TAILS, alerted, alerting
 from keelmirror.authority.replication.alarm import REPAIRED
 from keelmirror.authority.replication.former import MERGED
 from keelmirror.authority.replication.log_tail import Unconfirmed
@@ -14,6 +15,7 @@ from keelmirror.authority.rules.marking import active
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.steps import Edit, Step, StopStep
+from keelmirror.catalog.comparing import lacking_revocations
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.verify.leaves import (
@@ -31,8 +33,9 @@ from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import MAX_REASON, Stop
 
 UNCONFIRMED = "not confirmed before a restore"  # how the reason of such a hold starts
-TAILS = "tails"  # settings, by the name of an unconfirmed entry that has been dealt with
 NAMED = 10
+CONTESTED_SECONDS = 86400  # for which `keel status` names such a setting
+LAST_LINES = 200  # of merges, among which it looks for those
 
 _Stoppable = Entry | Release | Project | HeldBytes | Tombstone
 
@@ -116,3 +119,24 @@ def warning(view: View) -> str | None:
         "a restore has found stops that may not have been confirmed, and holds their targets:"
         f" revoke or release {' '.join(names[:NAMED])}{' and more' * (len(names) > NAMED)}"
     )
+
+
+def contested_warning(view: View, now: float) -> str | None:
+    events = (it for _, key in islice(view.acts("repair"), LAST_LINES) for it in view.at(key))
+    recent = (
+        it for it in events if isinstance(it, AuditEvent) and it.time + CONTESTED_SECONDS > now
+    )
+    names = sorted(
+        {it.detail.removeprefix(CONTESTED) for it in recent if it.detail.startswith(CONTESTED)}
+    )
+    more = " and more, which `keel log --action repair` lists" * (len(names) > NAMED)
+    return f"{CONTESTED}{', '.join(names[:NAMED])}{more}" if names else None
+
+
+def doubted_stops(ours: View, theirs: View) -> Unconfirmed:
+    """The revocations of a catalog whose keys have been replaced, and so may have been stolen."""
+    stops = [
+        (str(Target(digest=it.digest) if isinstance(it, Tombstone) else Target.of(it)), it.reason)
+        for it in lacking_revocations(theirs, ours)
+    ]
+    return Unconfirmed([], stops, [])

@@ -1,36 +1,28 @@
-"""Tags, notices and settings in a merge: each goes to the history that changed it last."""
+"""Tags, notices and deletions in a merge: each goes to the history that changed it last."""
 
 from collections.abc import Mapping
 from typing import NamedTuple, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
-from keelmirror.authority.rules.deleting import PROPOSED, UNFREED
 from keelmirror.authority.rules.latest import ImpliedLatest
 from keelmirror.authority.rules.overlay import Overlay
-from keelmirror.authority.rules.unshared import ALL_VERSIONS, NEVER, Unshared
+from keelmirror.authority.rules.unshared import NEVER, Unshared
 from keelmirror.catalog.view import View
-from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import is_tag
 from keelmirror.ecosystems.targets import Target
-from keelmirror.trust.tokens import LOGIN_SETTINGS, TOKEN_SETTINGS, Grant
-from keelmirror.verify.leaves import PROJECT_BYTES, Entry, Project, Release, Setting, State
-from keelmirror.verify.lost import LOST_SETTINGS
+from keelmirror.verify.leaves import PROJECT_BYTES, Entry, Project, Release, State
 
 T = TypeVar("T")
-# Settings that say nothing in another history. Only their keys are kept, as every key is.
-_BLANKS = {"authority": b"", "merged": b"", LOST_SETTINGS: b"", LOGIN_SETTINGS: b"{}"}
-_BLANKS |= {UNFREED: b"", PROPOSED: b""}
-ALERTED = "authority", "unconfirmed"  # the setting with the latest targets held for a log's tail
-MOST_ALERTED = 100
 
 
 class Histories(NamedTuple):
     ours: Unshared
     theirs: Unshared
     overruled: list[str]  # gains each change that gives way to a later one
+    contested: list[str]  # and each setting of which the stricter stands, since both changed it
+    waivers_ended: tuple[dict[bytes, int], dict[bytes, int]]  # see `merged_rights.waivers_ended`
 
     def later(self, what: str, ours: tuple[int, T], theirs: tuple[int, T]) -> T:
         """Each is a time and a value. A tie ends the same whichever history is ours."""
@@ -108,36 +100,3 @@ def with_deletion(histories: Histories, key: bytes, ours: Entry, theirs: Entry) 
     if winner is ours:
         return ours
     return replace(winner, holds=ours.holds, published=min(ours.published, theirs.published))
-
-
-def alerted(setting: bytes | None) -> list[str]:
-    return msgspec.json.decode(setting or b"[]", type=list[str])
-
-
-def alerting(names: list[str]) -> bytes:
-    return msgspec.json.encode([*dict.fromkeys(names)][:MOST_ALERTED])
-
-
-def setting(
-    histories: Histories, key: bytes, ours: Setting | None, theirs: Setting, dates: tuple[int, int]
-) -> Setting:
-    """`dates` are those saved beside each. A resent setting has a new line, and its first date."""
-    our_time, their_time = (it.keys.get(key, NEVER) for it in histories[:2])
-    if (theirs.group, theirs.name) == ALERTED:
-        own = alerted(ours.value) if ours else []
-        new = [it for it in alerted(theirs.value) if it not in own]
-        return replace(theirs, value=alerting(new + own))
-    if (blank := _BLANKS.get(theirs.group)) is not None:
-        may_miss_logout = theirs.group == LOGIN_SETTINGS and their_time != NEVER
-        return ours if ours and not may_miss_logout else replace(theirs, value=blank)
-    if not ours or ours == theirs:
-        return theirs
-    if theirs.group == TOKEN_SETTINGS:
-        return ours if msgspec.json.decode(theirs.value, type=Grant).scopes else theirs
-    if theirs.group not in (CLUSTER_SETTINGS, ALL_VERSIONS):
-        return ours
-    if theirs.group == ALL_VERSIONS or theirs.name.endswith(DATE_SUFFIX):
-        return max(ours, theirs, key=lambda it: int(it.value))
-    if NEVER not in (our_time, their_time) and dates[0] != dates[1]:
-        histories.overruled.append(f"the earlier change of the setting {ours.name}")
-    return theirs if (dates[1], their_time) > (dates[0], our_time) else ours

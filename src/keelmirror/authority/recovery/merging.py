@@ -30,6 +30,7 @@ from keelmirror.authority.rules import lost_files, staged_publishes
 from keelmirror.authority.rules.steps import Edit, Step
 from keelmirror.authority.serving.counting import blobs_named
 from keelmirror.authority.serving.inventory import BlobInventory
+from keelmirror.catalog.comparing import left_out
 from keelmirror.catalog.failures import CATALOG_FAILURES
 from keelmirror.config import CLUSTER_SETTINGS, Peer
 from keelmirror.errors import BadAnswer, KeelError
@@ -64,6 +65,7 @@ REST = 10  # times as long as a node's last offer took, before it gets another t
 class _Offer(NamedTuple):
     beat: Beat
     token: str  # the node's own, which it is shown again: it may not know a later leader's
+    is_doubted: bool  # all its keys have been replaced, so only its revocations count, as holds
 
 
 class Merger:
@@ -95,7 +97,9 @@ class Merger:
             for name, until in self._unlisted.items()
             if time.monotonic() < until
         )
-        return [*failures, *waiting, merge_record.warning(self._catalog.view())]
+        view = self._catalog.view()
+        contested = merge_record.contested_warning(view, SYSTEM.wall() / 1000)
+        return [*failures, *waiting, merge_record.warning(view), contested]
 
     async def serve_offer(self, request: web.Request) -> web.Response:
         head, view = await read_message(request, Head), self._catalog.view()
@@ -111,16 +115,23 @@ class Merger:
             return reply(OfferState(merged=version))
         if peer not in listed:  # so `keel status` does not ask it for its own warning
             self._unlisted[name] = time.monotonic() + self._config.max_age
-        if not (peer and says.index < repaired_at(view) and self._is_trusted(head)):
+        is_doubted = name in left_out(view) and self._has_only_retired_keys(head)
+        if not (peer and says.index < repaired_at(view) and (is_doubted or self._is_trusted(head))):
             return reply(OfferState(refused=True))
         if time.monotonic() >= self._rest_until.get(peer, 0):
-            self._offers[peer] = _Offer(head.beat, bearer_token(request))
+            self._offers[peer] = _Offer(head.beat, bearer_token(request), is_doubted)
         return reply(OfferState())
 
     def _is_trusted(self, head: Head) -> bool:
         """Keys that have been replaced may have been stolen."""
         with suppress(BadAnswer):
             return beats.still_counts(head.beat, self._catalog.root().follow(head.roots))
+        return False
+
+    def _has_only_retired_keys(self, head: Head) -> bool:
+        with suppress(BadAnswer):
+            beats.verify(head.beat, self._catalog.root(1).follow(head.roots), whole=False)
+            return not beats.signers(head.beat, self._catalog.root(), whole=False)
         return False
 
     async def run(self) -> None:
@@ -176,9 +187,12 @@ class Merger:
             merged, version = Merged(), copy.view().version
             theirs = Editor(copy.catalog, copy.root(1))
             await self._in_thread(theirs.catch_up)
-            await self._mark_ahead(sequencer, theirs)
-            for stage in Merge(self._catalog.catalog.private_view, theirs, merged).stages():
-                await self._save(sequencer, stage)
+            if offer and offer.is_doubted:
+                tail = [await self._in_thread(partial(self._doubted_stops, theirs))]
+            else:
+                await self._mark_ahead(sequencer, theirs)
+                for stage in Merge(self._catalog.catalog.private_view, theirs, merged).stages():
+                    await self._save(sequencer, stage)
         finally:
             await self._in_thread(copy.catalog.close)
         sequencer.take_up_publishes()
@@ -208,6 +222,10 @@ class Merger:
         absent = await self._origin.stores_of_lacking(await self._in_thread(new_blobs))
         lost = [blob.digest for blob, stores in absent.items() if not stores]
         await self._save(sequencer, lost_files.marking(lost))
+
+    def _doubted_stops(self, theirs: Editor) -> Unconfirmed:
+        with self._catalog.catalog.private_view() as view:
+            return merge_record.doubted_stops(view, theirs.plan.view)
 
     def _holds_for(self, tail: list[Unconfirmed], merged: Merged) -> Iterator[Step]:
         with self._catalog.catalog.private_view() as view:

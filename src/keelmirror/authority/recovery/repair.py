@@ -19,7 +19,6 @@ from keelmirror.authority.recovery.merge import Merged, merge
 from keelmirror.authority.replication.alarm import REPAIRED, REPAIRING, Alarm
 from keelmirror.authority.replication.epochs import (
     EPOCH,
-    LEFT_OUT,
     MERGING,
     REACHED,
     UNOWNED_STORES,
@@ -31,6 +30,7 @@ from keelmirror.authority.replication.member import settings_of
 from keelmirror.authority.rules import auditing, lost_files
 from keelmirror.authority.rules.payload import position_of
 from keelmirror.catalog import bulk, store
+from keelmirror.catalog.comparing import LEFT_OUT
 from keelmirror.catalog.view import View
 from keelmirror.config import CLUSTER_SETTINGS, NodeConfig
 from keelmirror.consensus.messages import Position

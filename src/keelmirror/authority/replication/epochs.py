@@ -27,7 +27,6 @@ FORMAT = 1
 EPOCH = "authority", "epoch"
 REACHED = "authority", "reached"  # replicas whose logs all end before this index have lost data
 MERGING = "authority", "merging"  # empty once the other replicas' catalogs have been merged
-LEFT_OUT = "authority", "left-out"  # the names of the nodes that have not been back since
 UNOWNED_STORES = "authority", "unowned-stores"  # set if its restore was not told to take them over
 
 

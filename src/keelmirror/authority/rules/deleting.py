@@ -18,7 +18,16 @@ from keelmirror.config import CLUSTER_SETTINGS, KEEP_DELETED_SETTING
 from keelmirror.ecosystems.linked import BLOB, MANIFEST, is_linked
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.versions import is_removed
-from keelmirror.verify.leaves import AuditEvent, Deletion, Entry, Packed, Release, State, leaves_in
+from keelmirror.verify.leaves import (
+    PROJECT_BYTES,
+    AuditEvent,
+    Deletion,
+    Entry,
+    Packed,
+    Release,
+    State,
+    leaves_in,
+)
 from keelmirror.verify.lost import LOST_SETTINGS
 from keelmirror.wire.messages import decode, encode
 
@@ -26,6 +35,7 @@ WEEK = 7 * 86400
 UNFREED = "unfreed"  # settings, by project: Unfreed, or nothing
 FREED_IN = "authority", "freed"  # the last version that has freed bytes
 PROPOSED = "deletions-proposed"  # settings, by target: who asked alone, and when
+_SPOILING = "revoke", "hold", "deprecate"  # actions of the log
 
 
 class Unfreed(Packed, frozen=True):
@@ -75,6 +85,9 @@ def is_spared(plan: Overlay, step: DeleteStep, files: Files) -> bool:
         return True
     if not step.op.prunes:
         return False
+    spoiled = (plan.logged(it, step.op.seen, PROJECT_BYTES) for it in _SPOILING)
+    if any(key[:PROJECT_BYTES] in it for it in spoiled):
+        return True  # a version that was to stay may be of no use now
     project, release = plan.project(first, key)[1], plan.release(first, key)[1]
     if any(is_removed(entry, release) for _, entry in files):
         return True

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from keelmirror.catalog.tables import version_key
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import MANIFEST
@@ -89,6 +90,7 @@ class Overlay:
         self.unfinished: list[Target] = []  # sweeps that go on in the next version
         self.unreleased: Files = []  # what a release by digest leaves to the next version
         self.tagged_since: dict[int, set[str]] = {}  # by version: see `deleting`
+        self._logged: dict[tuple[str, int, int], set[bytes]] = {}
         self.now = 0  # in seconds since 1970, if it knows
         self.policy: Applied | None = None  # once it has been read, as are these:
         self.flaws: dict[Target, list[Any]] = {}
@@ -192,6 +194,16 @@ class Overlay:
     def changed_settings(self, group: str) -> list[str]:
         leaves = (leaf for value in self.changes.values() for leaf in leaves_in(value))
         return [leaf.name for leaf in leaves if type(leaf) is Setting and leaf.group == group]
+
+    def logged(self, action: str, after: int, length: int = KEY_BYTES) -> set[bytes]:
+        """How the keys start that the log names for an action, in saved versions after one."""
+        if (found := self._logged.get((action, after, length))) is None:
+            rows = self.view.acts_from(action, version_key(after + 1))
+            events = (it for _, line in rows for it in self.view.at(line))
+            keys = (it.keys for it in events if isinstance(it, AuditEvent))
+            found = {it[at : at + length] for it in keys for at in range(0, len(it), KEY_BYTES)}
+            self._logged[action, after, length] = found
+        return found
 
     def put_setting(self, group: str, name: str, value: bytes) -> None:
         self.put(setting_key(group, name), Setting(group, name, value))

@@ -48,6 +48,7 @@ from keelmirror.wire.writes import Assess
 
 FLAWS = "flaws:"  # with a project's hash, a group of settings: a Flaw for each advisory
 WAIVERS = "waivers"  # settings, by `waiver_name`: a Waiver, or nothing once it has ended
+NOT_READ = f"{LICENSE}: its licence cannot be read yet"
 _SEVERITIES = get_args(Severity)
 
 
@@ -116,7 +117,7 @@ def _objections(plan: Overlay, key: bytes, entry: Entry) -> Iterator[tuple[str, 
         kept = (it for it in holds_in(entry) if it.id in (LICENSE, UNREAD))
         yield from ((it.id, it.reason.removeprefix(BY_POLICY), False) for it in kept)
     elif (stated := plan.licenses[key, entry.digest]) is None:
-        yield UNREAD, f"{LICENSE}: its licence cannot be read yet", False
+        yield UNREAD, NOT_READ, False
     elif not is_usable(expression := spdx(stated), policy.deny_licenses):
         why = f"its licence is {expression.replace('LicenseRef-', '')[:200]}"
         yield LICENSE, f"{LICENSE}: {why}", False

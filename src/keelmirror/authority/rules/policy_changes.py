@@ -9,9 +9,10 @@ from keelmirror.authority.rules.policy import Flaw
 from keelmirror.authority.rules.steps import JudgeStep, Objection, PolicyStep, WaiveStep
 from keelmirror.authority.rules.upstream import covered
 from keelmirror.ecosystems.targets import Target
-from keelmirror.verify.leaves import Setting, setting_key
+from keelmirror.verify.leaves import Entry, Hold, HoldSource, Setting, setting_key
+from keelmirror.verify.verdict import BY_POLICY
 from keelmirror.wire.messages import decode, encode
-from keelmirror.wire.policy import APPLIED_SETTING, Applied, Policy, Waiver
+from keelmirror.wire.policy import APPLIED_SETTING, LICENSE, UNREAD, Applied, Policy, Waiver
 from keelmirror.wire.writes import ApplyPolicy, Assess
 
 PASS = "policy", "pass"
@@ -24,6 +25,10 @@ class Pass(msgspec.Struct, frozen=True):
     start: bytes | None = None  # the key to go on from, until it has ended
     licenses: bool = False  # whether it has to read them
     repaired: int = 0  # the last repair that it knows of, which may have merged other files in
+
+    @property
+    def is_reading(self) -> bool:
+        return self.licenses and self.start is not None
 
 
 def pass_of(plan: Overlay) -> Pass:
@@ -49,14 +54,39 @@ def applying(plan: Overlay, new: Policy) -> Applied:
 
 
 def _apply(plan: Overlay, new: Policy) -> None:
-    old, last = rules.applied(plan).policy, pass_of(plan)
-    if new != old:
-        is_reading = last.licenses and last.start is not None
-        licenses = is_reading or {*new.deny_licenses} != {*old.deny_licenses}
-        plan.put_setting(*PASS, encode(Pass(plan.version, b"", licenses, last.repaired)))
-        plan.policy = applying(plan, new)
+    if new != rules.applied(plan).policy:
+        replace_policy(plan, applying(plan, new))
         setting = Setting(*APPLIED_SETTING, msgspec.json.encode(plan.policy))
         plan.amend(setting_key(*APPLIED_SETTING), setting)
+
+
+def replace_policy(plan: Overlay, new: Applied) -> None:
+    """Its setting is the caller's to save."""
+    old = rules.applied(plan).policy
+    start_pass(plan, licenses={*new.policy.deny_licenses} != {*old.deny_licenses})
+    plan.policy = new
+
+
+def start_pass(plan: Overlay, *, licenses: bool) -> None:
+    last = pass_of(plan)
+    plan.put_setting(
+        *PASS, encode(Pass(plan.version, b"", licenses or last.is_reading, last.repaired))
+    )
+
+
+def licenses_read(plan: Overlay) -> frozenset[str]:
+    """Those for which every stored file has been looked at."""
+    return frozenset(() if pass_of(plan).is_reading else rules.applied(plan).policy.deny_licenses)
+
+
+def held_unless_read(plan: Overlay, entry: Entry, read: frozenset[str]) -> Entry:
+    """For another history's file, which has been looked at for the licences in `read`."""
+    is_read = read.issuperset(rules.applied(plan).policy.deny_licenses)
+    is_held = any(it.id in (LICENSE, UNREAD) for it in rules.holds_in(entry))
+    if is_read or is_held or not (entry.has_bytes and rules.is_subject(entry)):
+        return entry
+    hold = Hold(HoldSource.POLICY, UNREAD, BY_POLICY + rules.NOT_READ, since=plan.version)
+    return msgspec.structs.replace(entry, holds=(*entry.holds, hold))
 
 
 def _judge(plan: Overlay, step: JudgeStep) -> None:

@@ -42,6 +42,9 @@ def publish(plan: Overlay, step: Add, now: int) -> None:
         claimed = (replace(hold, claimed=bool(hold.id)) for hold in project.holds)
         project = replace(project, holds=tuple(claimed))
     former = plan.find(key, entry)
+    is_deleted = former and former.deletion and former.blob == entry.blob
+    if is_deleted and step.sent_at is not None and key in plan.logged("publish", step.sent_at):
+        return  # an earlier attempt has saved it, and the deletion came after that
     is_own = former and (former.is_own or not project.upstream) and former.was_admitted
     old = former if is_own else None
     is_beside = step.beside or bool(old and project.upstream)

@@ -25,6 +25,7 @@ from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.writes import MAX_REASON, AnyOp
 
 REVOKED_ALONE = "revoked-alone"  # settings, by name or account: its last revocation and its count
+DELETED_ALONE = "deleted-alone"  # likewise
 PROPOSERS = "proposers"  # settings, by token name: the accounts that have proposed under it
 DAY = 86400
 AWAITING = " (a revocation that awaits a second person)"
@@ -129,7 +130,7 @@ class SecondPersonRule:
 class DeletionRule(SecondPersonRule):
     """It counts apart, or cleaning up could use up what an urgent revocation needs."""
 
-    _counted = "deleted-alone"
+    _counted = DELETED_ALONE
 
 
 def _as_named(plan: DeltaPlan, step: StopStep) -> StopStep:

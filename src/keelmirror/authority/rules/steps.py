@@ -80,6 +80,7 @@ class Add(NamedTuple):
     beside: bool = False  # it is the company's own build in an upstream's project
     license: str | None = None  # once the leader has read it, which it does only for a policy
     unpacked: bytes = b""  # of an image's blob, if the leader has computed that digest
+    sent_at: int | None = None  # if its write is sent again: a version from before the first time
 
     @property
     def admits(self) -> bool:

@@ -12,7 +12,7 @@ from functools import partial
 from itertools import islice
 
 from keelmirror.authority.blobs.origin import OriginStore
-from keelmirror.authority.replication.epochs import LEFT_OUT, epoch_of
+from keelmirror.authority.replication.epochs import epoch_of
 from keelmirror.authority.replication.sequencer import Deposed, Sequencer, WriteJob
 from keelmirror.authority.rules import deleting
 from keelmirror.authority.rules.deleting import FREED_IN, UNFREED, Unfreed
@@ -20,6 +20,7 @@ from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.steps import Edit
 from keelmirror.authority.serving.pruned_copies import are_upstream
 from keelmirror.blobs.store import DiskTrouble
+from keelmirror.catalog.comparing import LEFT_OUT, left_out
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target
@@ -110,7 +111,7 @@ class Freer:
 
     async def _left_out(self, sequencer: Sequencer) -> list[str]:
         """The members that may know of an undo which this catalog lacks."""
-        if not (names := (self._catalog.view().setting(*LEFT_OUT) or b"").decode().split()):
+        if not (names := left_out(self._catalog.view())):
             return []
         await self._monitor.health()
         epoch = epoch_of(self._catalog.view())

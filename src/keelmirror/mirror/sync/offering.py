@@ -4,8 +4,14 @@ import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 
+from keelmirror.catalog.comparing import left_out
 from keelmirror.catalog.view import View
-from keelmirror.mirror.sync.replacing import RevokesLess, require_restated, require_revocations
+from keelmirror.mirror.sync.replacing import (
+    RevokesLess,
+    is_signed_by_retired_keys,
+    require_restated,
+    require_revocations,
+)
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.http import Caller
@@ -32,9 +38,12 @@ class Offer:
                 self._record, self._state = old.record.hash, OfferState()
             if not (self._state.refused or 0 < self._state.merged <= new.version):
                 raise RevokesLess(WAITING)
-        require_revocations(old, new)
-        if self._state.refused and self._record == old.record.hash:
-            require_restated(old, new)
+        is_offered = self._record == old.record.hash
+        was_left_out = is_offered and self._catalog.config.name in left_out(new)
+        require_revocations(old, new, was_left_out and not 0 < self._state.merged <= new.version)
+        # Of a catalog with such keys, the leader takes only the revocations.
+        if is_offered and (self._state.refused or is_signed_by_retired_keys(old, new)):
+            require_restated(old, new, was_left_out)
 
     async def settle(self, replicas: Sequence[str]) -> bool:
         """Raises RevokesLess while a merge is awaited. True if the leader's answer is news.

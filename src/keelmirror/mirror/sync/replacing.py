@@ -18,8 +18,9 @@ class RevokesLess(BadAnswer):
     """The authority has been restored or repaired without this node's catalog."""
 
 
-def require_revocations(old: View, new: View) -> None:
-    if _is_signed_by_retired_keys(old, new):
+def require_revocations(old: View, new: View, is_awaited: bool = False) -> None:
+    """`is_awaited` if a restore has left this node out, and no leader has seen its catalog."""
+    if is_signed_by_retired_keys(old, new) and not is_awaited:
         return
     lacking = islice(lacking_revocations(old, new), NAMED + 1)
     targets = [
@@ -34,9 +35,9 @@ def require_revocations(old: View, new: View) -> None:
         )
 
 
-def require_restated(old: View, new: View) -> None:
+def require_restated(old: View, new: View, was_left_out: bool = False) -> None:
     """For a catalog that the leader will not merge, which may be the only record of some writes."""
-    if _is_signed_by_retired_keys(old, new):
+    if is_signed_by_retired_keys(old, new) and not was_left_out:
         return
     if writes := [*islice(lacking_writes(old, new), NAMED + 1)]:
         raise RevokesLess(
@@ -47,7 +48,7 @@ def require_restated(old: View, new: View) -> None:
         )
 
 
-def _is_signed_by_retired_keys(old: View, new: View) -> bool:
+def is_signed_by_retired_keys(old: View, new: View) -> bool:
     """They may have been stolen, and a thief's revocations must not stay for good.
 
     A thief's beat has only stolen keys, so one signer that is still trusted shows it to be genuine.

@@ -87,11 +87,19 @@ class PolicyKeeper:
         return files, rows[-1][0] + b"\0" if len(rows) == ROWS else None
 
     async def _steps(
-        self, sequencer: Sequencer, files: Files, pace: TimeSlicer, *, read: bool = True
+        self,
+        sequencer: Sequencer,
+        files: Files,
+        pace: TimeSlicer,
+        *,
+        read: bool = True,
+        were_read: bool = False,
     ) -> list[Step]:
         """For those whose holds are not as they should be."""
         read = read and bool(rules.applied(sequencer.plan()).policy.deny_licenses)
         found: Licenses = await self.reader.read(files, pace) if read else {}
+        if were_read:  # so their verdicts stand while their bytes are away
+            found = {name: stated for name, stated in found.items() if stated is not None}
         plan, steps = sequencer.plan(), list[Step]()
         plan.licenses = found
         for key, entry in files:
@@ -104,13 +112,15 @@ class PolicyKeeper:
             await pace.rest()
         return steps
 
-    async def judge(self, sequencer: Sequencer, keys: list[bytes]) -> int:
+    async def judge(
+        self, sequencer: Sequencer, keys: list[bytes], *, were_read: bool = False
+    ) -> int:
         """The files at some keys. Returns the index of a beat that has the changes, or 0."""
         index, pace = 0, TimeSlicer()
         for at in range(0, len(keys), STEPS):
             rows = ((key, it) for key in keys[at : at + STEPS] for it in self._view().at(key))
             files = [(key, it) for key, it in rows if type(it) is Entry]
-            if steps := await self._steps(sequencer, files, pace):
+            if steps := await self._steps(sequencer, files, pace, were_read=were_read):
                 await sequencer.submit(job := WriteJob(steps, who=WHO))
                 index = job.index
         return index
@@ -166,7 +176,7 @@ class PolicyKeeper:
             await sequencer.submit(WriteJob(steps, who=WHO))
         keys = list(islice((key for key, at in self._due.items() if at <= now), 10 * STEPS))
         self._due.update(dict.fromkeys(keys, now + RETRY_SECONDS))
-        await self.judge(sequencer, keys)
+        await self.judge(sequencer, keys, were_read=True)
 
     async def _follow(self) -> None:
         goal, pace = self._view().version, TimeSlicer()
@@ -258,10 +268,10 @@ def _reasons(entry: Entry) -> str:
 
 
 def _passes(plan: DeltaPlan) -> tuple[Pass, Pass]:
-    """The one that is saved, and the one to make. A repair may have brought in another policy."""
+    """The one that is saved, and the one to make. A repair by 0.6.0 has started none."""
     saved, repaired = pass_of(plan), repaired_at(plan.view)
     is_due = saved.began and saved.repaired != repaired
-    return saved, Pass(plan.version, b"", True, repaired) if is_due else saved
+    return saved, Pass(plan.version, b"", saved.is_reading, repaired) if is_due else saved
 
 
 def _noting(saved: Pass, now: Pass) -> Edit:
