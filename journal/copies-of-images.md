@@ -52,4 +52,4 @@ We first meant to have a hold on a layer put a hold on its unpacked digest. Its 
 
 A layer's unpacked digest has since come to be [recorded as it enters](unpacked-digests.md).
 
-[What stays open](open/image-some-copies-outlive-a-stop.md).
+[A layer whose bytes nobody has](bugs/image-some-copies-outlive-a-stop.md).

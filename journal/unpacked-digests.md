@@ -38,4 +38,17 @@ So the stop carries the token's names, and a pull or a start compares its reposi
 For a layer that only an upstream has, the command used to carry intake's answer to the leader. We first let a team's token do so too. But it could then have placed a note on any digest, such as the one at which another team's copies are held.
 Intake now records its answer itself, and only for a stopped layer that is not stored. That op replaced `LayerHold`.
 
-The tests are in tests/images/test_unpacked_layers.py. [What stays open](open/image-some-copies-outlive-a-stop.md).
+The tests are in tests/images/test_unpacked_layers.py. [A layer whose bytes nobody has](bugs/image-some-copies-outlive-a-stop.md).
+
+## Stopping a diff ID
+
+Runtimes show only a layer's unpacked digest, so that is what people revoke. No file has it.
+
+| Option | |
+|---|---|
+| Pulls and the hook obey any stop of the diff ID | A team could publish the base layer's tar as a plain file and revoke it, which [once stopped everybody's images](bugs/image-team-stops-others-by-unpacked-layer.md). A lookup by digest does not show who stopped it |
+| The leader looks the diff ID up in its record | It misses layers that nobody has fetched yet, or that were built on a machine |
+| A second tombstone, at the reversed digest | Intake would search upstreams for twice as many digests, and it could not be a hold |
+| **A note at the reversed digest, for every stopped digest that no file has** | Chosen. A token with prefixes cannot stop such a digest, and machines with 0.6.0 already follow these notes |
+
+A hold of an unknown digest is refused as a likely typing error, so for holds the leader does read its record. The compressed blob stays stored, as other compressions do.

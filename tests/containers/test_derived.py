@@ -244,20 +244,22 @@ def test_strict_starts_an_empty_folder_as_that_of_a_pod_is(node):
     assert "mines coins" in run_folder(node, empty, *volumes, mount).stderr
 
 
-def test_revoking_the_unpacked_bytes_of_a_layer_stops_no_image_that_the_preview_lacks(
-    node, tmp_path_factory
-):
+def test_a_layer_is_stopped_by_the_diff_id_that_podman_shows(node):
     node.set_up("--strict")
-    node.push(base := f"{node.own}/{node.repository}:base")
+    text, *_ = node.push(base := f"{node.own}/{node.repository}:base")
     name = (
         publish(node, built(node, "app", base, COPY)).replace("pkg:oci", node.own).replace("@", ":")
     )
     top = json.loads(node.host.podman("inspect", "app").stdout)[0]["RootFS"]["Layers"][-1]
-    node.agent.revoke(top)
-    with container_host(tmp_path_factory.mktemp("host")) as host:
-        (other := Node((node.cluster, node.upstream), host, "podman")).set_up("--strict")
-        other.pull(name, any_http=True)
-        assert other.output(name)
+    node.host.podman("rmi", "app", name)
+    node.pull(name)
+    node.cluster.keel("hold", top, "--reason=a doubt")
+    assert "a doubt" in node.refusal(name)
+    node.cluster.keel("release", top)
+    assert node.output(name) == text
+    node.agent.revoke(top, reason="mines coins")
+    assert "mines coins" in node.refusal(name) and node.output(base) == text
+    assert "mines coins" in node.pull(name, code=None).stderr
 
 
 def test_a_child_of_an_allowed_base_starts_where_only_it_was_pulled(

@@ -137,3 +137,33 @@ def test_a_host_that_is_no_upstream_is_passed_on(site, tmp_path):
         connection.set_tunnel(registry, headers=login)
         connection.request("GET", "/v2/_catalog")
         assert "repositories" in json.load(connection.getresponse())
+
+
+@pytest.mark.parametrize("node", ["overlay2"], indirect=True)
+def test_buildkits_cache_outlives_no_stop_of_an_image_that_no_store_has(node):
+    (base, _, of_base), (tools, _, of_tools), (good, text, _) = (
+        pushed(node, HOSTS[0], it) for it in ("base", "tools", "good")
+    )
+    if DOCKER.exists():
+        (node.host.folder / "bin/docker").symlink_to(DOCKER)
+    node.set_up()
+    node.host.wraps = True
+
+    def built(tag, *steps):
+        words, env = ("build", f"--tag={tag}", "-"), {"DOCKER_BUILDKIT": "1"}
+        return node.host.docker(*words, input="\n".join(steps), env=env, code=None)
+
+    copy = f"FROM {good}", f"COPY --from={tools}@{of_tools} /text /copied"
+    stage = f"FROM {tools}@{of_tools} AS tools", f"FROM {good}", "COPY --from=tools /text /copied"
+    for tag, steps in {"app": (f"FROM {base}", "ENV A=1"), "copy": copy, "stage": stage}.items():
+        assert (done := built(tag, *steps)).returncode == 0, done.output
+    assert built("sound", f"FROM {good}", "ENV A=1").returncode == 0
+    node.host.docker("run", "--detach", "--network=none", "app", "/bin/sleep", "3600")
+    node.agent.revoke(of_base, of_tools, reason="mines coins")
+    for steps in (copy, stage):
+        assert "mines coins" in built("late", *steps).stderr
+    assert "mines coins" in start(node, "app").stderr and "mines coins" in node.check(code=3).stderr
+    assert start(node, "sound").stdout == text
+    with outage(node):
+        assert "mines coins" in start(node, "app").stderr
+        assert "mines coins" in built("late", *copy).stderr

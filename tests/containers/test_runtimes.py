@@ -1,6 +1,8 @@
 """Real Podman and containerd, with the settings of `keel setup --containers`."""
 
 import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, nullcontext
 
 import pytest
@@ -378,3 +380,19 @@ def test_no_other_drop_in_takes_a_registry_from_keel_unnoticed(node, tmp_path):
     (drop_ins / "zzz.conf").write_text(table.format(node.upstream))
     said = run(words, env=env, code=1).stderr
     assert "acme.conf" in said and "zzz.conf" in said and "proxy.conf" not in said
+
+
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+def test_a_start_waits_for_mirrors_that_are_only_slow(node):
+    node.set_up()
+    bad, _, digest = pulled(node)
+    node.cluster.keel("agent", "--stop", home=node.home)
+    node.cluster.revoke(digest, reason="mines coins")
+    shutil.rmtree(node.home / "images/known")
+    node.agent.catch_up()
+    with ThreadPoolExecutor() as pool:
+        with outage(node):
+            refusal = pool.submit(node.refusal, bad)
+            eventually((node.home / "images/known").exists)  # the agent has been asked
+            wait([refusal], timeout=3)
+        assert "mines coins" in refusal.result()

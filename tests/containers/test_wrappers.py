@@ -150,3 +150,16 @@ def test_another_shim_and_an_image_volume_start_no_revoked_image(node):
     assert start(good, kata).stdout == other
     node.cluster.keel("release", digest)
     assert start(bad, kata).stdout == text
+
+
+@pytest.mark.parametrize(
+    ("version", "used"), [("podman version 5", "container"), ("Docker", "docker")]
+)
+def test_a_docker_that_is_podman_reads_the_containerfile(version, used, tmp_path):
+    for name in ("container", "docker"):
+        steps = f"FROM scratch\nCOPY --from={name}@sha256:{'0' * 64} x /"
+        (tmp_path / f"{name.title()}file").write_text(steps)
+    (program := tmp_path / "docker").write_text(f"#!/bin/sh\necho {version}")
+    program.chmod(0o755)
+    (image,) = Command([str(program), "build", str(tmp_path)]).images()
+    assert image.names == [f"docker.io/library/{used}@sha256:{'0' * 64}"]

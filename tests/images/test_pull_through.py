@@ -19,7 +19,7 @@ from keelmirror.catalog.store import Catalog
 from tests.images.test_copies import is_rejected, recompressed
 from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually, running_cluster
-from tests.support.images import Repository, docker_registry, image, index, layer
+from tests.support.images import Repository, digest_of, docker_registry, image, index, layer
 from tests.support.registry_gateway import issue_token
 
 LOGIN = "Basic " + base64.b64encode(b"me:secret").decode()
@@ -635,3 +635,63 @@ def test_a_large_layer_that_was_pulled_is_recorded(agent, theirs, ours):
             return catalog.view().setting(UNPACKED, part.digest[7:])
 
     assert eventually(recorded, 120) == sha256(gzip.decompress(part.data)).digest()
+
+
+def test_a_layer_that_upstream_has_lost_unfetched_is_held_by_its_stated_diff_id(
+    make_cluster, hub, theirs, monkeypatch
+):
+    cluster = make_cluster(upstream=f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}")
+    ours = Repository(agent := RunningAgent(cluster), f"docker.io/{theirs.name}")
+    original = theirs.push(image(part := layer()))
+    assert ours.served(original)
+    monkeypatch.setattr(hub, "instead", lambda it: it.path.endswith(part.digest) and (404,))
+    diff_id = digest_of(gzip.decompress(part.data))
+    said = cluster.keel("revoke", part.digest, "-y", "--reason=x").output
+    assert f"`keel release {diff_id}`" in said
+    agent.catch_up()
+    assert not ours.served(copy := theirs.push(recompressed(original)))
+    cluster.keel("release", diff_id)
+    agent.catch_up()
+    assert ours.served(copy) and not ours.served(original)
+
+
+def pulls(repository, content):
+    return all(map(repository.served, reversed(content.everything)))
+
+
+@pytest.mark.parametrize("looks", [1, 2])
+def test_a_pulled_tag_outlasts_an_outage_that_follows_a_look(hub, theirs, ours, monkeypatch, looks):
+    old = theirs.push(image(), "v1")
+    assert ours.get("manifests/v1").body == old.data and pulls(ours, old)
+    monkeypatch.setattr(hub, "instead", lambda it: "/blobs/" in it.path and (503,))
+    for _ in range(looks):
+        new = theirs.push(index(image()), "v1")
+        eventually(lambda new=new: ours.get("manifests/v1").body == new.data)
+    monkeypatch.setattr(hub, "instead", lambda _: (503,))
+    eventually(lambda: ours.get("manifests/v1").body == old.data)
+    monkeypatch.undo()
+    eventually(lambda: ours.get("manifests/v1").body == new.data)
+    assert pulls(ours, new)
+    monkeypatch.setattr(hub, "instead", lambda _: (503,))
+    assert [ours.get("manifests/v1").body for _ in range(2)] == [new.data] * 2
+
+
+def test_an_upstream_below_a_path_gets_tokens_for_the_whole_name(make_cluster, hub, theirs):
+    url = f"http://me:secret@127.0.0.1:{hub.server_port}/v2/library"
+    agent = RunningAgent(make_cluster(upstream=f"oci:hub.example={url}"))
+    ours = Repository(agent, theirs.name.replace("library", "hub.example"))
+    assert pulls(ours, theirs.push(image()))
+
+
+def test_reserving_a_repository_holds_all_its_images_until_that_ends(make_cluster, hub, theirs):
+    cluster = make_cluster(upstream=f"oci:docker.io={hub.registry.url}")
+    ours = Repository(agent := RunningAgent(cluster), f"docker.io/{theirs.name}")
+    images = [theirs.push(it) for it in (image(), image(), index(image()))]
+    assert all(pulls(ours, it) for it in images)
+    cluster.keel("up", "--dir", cluster.folder, "--reserve", "oci/docker.io/library/")
+    agent.catch_up()
+    assert not any(ours.served(it) for each in images for it in each.everything)
+    cluster.keel("up", "--dir", cluster.folder, "--remove-reserve", "oci/docker.io/library/")
+    agent.catch_up()
+    for it in (it for each in images for it in each.everything):
+        assert ours.served(it), ours.get(it.path)

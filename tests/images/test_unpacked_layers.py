@@ -4,6 +4,7 @@ import asyncio
 import bz2
 import gzip
 import lzma
+import os
 import threading
 from hashlib import sha256
 from io import BytesIO
@@ -13,6 +14,7 @@ from unittest.mock import AsyncMock
 import pytest
 import pyzstd
 
+from keelmirror.authority.rules import survey
 from keelmirror.authority.rules.copies import UNPACKED
 from keelmirror.authority.rules.steps import step_of
 from keelmirror.authority.serving import image_copies, unpacking
@@ -163,3 +165,24 @@ def test_intake_cannot_record_a_layer_that_is_stored_or_not_stopped(earlier):
     for digest in (earlier.part.digest, layer().digest):
         earlier.catalog.write(Unpacked(digest_in(digest), bytes(32)))
     assert not earlier.catalog.catalog.view().settings(UNPACKED)
+
+
+@pytest.mark.parametrize("others", [0, survey.FEWEST])
+def test_a_diff_id_stops_the_images_with_its_layer(agent, repository, tmp_path, others):
+    bad, good = repository.push(image(part := layer())), repository.push(image())
+    digests = [os.urandom(32) for _ in range(others)] + [unpacked(part)]
+    (listed := tmp_path / "list").write_text("".join(f"sha256:{it.hex()}\n" for it in digests))
+    agent.revoke("--from", listed, reason="mines coins")
+    assert not repository.served(bad) and repository.served(good)
+    assert repository.request("HEAD", bad.path).status == 403
+
+
+def test_a_team_that_revokes_a_layers_unpacked_bytes_as_a_file_stops_no_image(
+    agent, repository, tmp_path
+):
+    theirs = repository.push(image(part := layer()))
+    (file := tmp_path / "layer.tar").write_bytes(gzip.decompress(part.data))
+    issue_token(agent.cluster, "files", "--scope", "revoke", "--prefix", "generic/team-")
+    agent.publish("--as", "pkg:generic/team-layer@1", file)
+    agent.revoke(f"sha256:{unpacked(part).hex()}", config=agent.cluster.base / "files.toml")
+    assert repository.served(theirs)

@@ -8,6 +8,7 @@ from tests.intake.test_takedowns import serve
 from tests.intake.test_vendors import with_vendor
 from tests.support.golang import HOST, Proxy
 from tests.support.maven import GROUP, Repository
+from tests.support.packages import sdist
 from tests.support.upstream import running_upstream
 
 
@@ -96,3 +97,16 @@ def test_naming_an_owner_holds_the_files_that_it_lacks_and_no_others(make_site, 
     with_vendor(site, team, "--upstream-names=pypi:vendor=lib,shared,unhashed")
     assert "belongs to another" in site.fetch("pkg:pypi/lib@1.0", code=3).json["reason"]
     site.fetch(*(f"pkg:pypi/{it}@{n}.0" for it in ("shared", "unhashed") for n in (1, 2)))
+
+
+def test_reserving_holds_a_file_whose_removal_upstream_was_overruled(make_site):
+    site, release = make_site(), "pkg:pypi/acme-lib@1.0"
+    name = site.upstream.add_python("acme-lib")["filename"]
+    site.upstream.add_python("acme-lib", build=sdist)
+    site.fetch(release)
+    del site.upstream.pypi["acme-lib"][name]
+    site.becomes(file := f"{release}?file_name={name}", "held")
+    site.keel("review", file, "--release", "--yes")
+    site.fetch(file)
+    site.keel("up", "--dir", site.cluster.folder, "--reserve=pypi/acme-")
+    assert "reserved" in site.fetch(file, code=3).json["reason"]

@@ -193,7 +193,7 @@ def test_an_import_takes_only_the_same_bytes_for_upstreams(make_site, team, sour
 
 def test_a_name_is_decided_by_all_of_a_large_folder(make_site, tmp_path):
     public(site := make_site(refresh=3600))
-    wheel(tmp_path / "a", "lib", "0.1+g1a2b"), wheel(tmp_path / "z", "lib", "0.2")
+    wheel(tmp_path / "a", "lib", "0.2"), wheel(tmp_path / "z", "lib", "0.1+g1a2b")
     for number in range(1000):
         wheel(tmp_path / "m", "filler", f"1.{number}")
     assert site.keel("import", "--json", "--beside-upstream", tmp_path).json["imported"] == 1002

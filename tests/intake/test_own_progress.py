@@ -4,11 +4,15 @@ import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import count
+
+import pytest
 
 from keelmirror.intake import web
 from keelmirror.intake.activity import Activity
 from keelmirror.intake.work import Flights
 from tests.support.cluster import eventually
+from tests.support.upstream import Said
 
 
 def test_a_silent_download_times_out_while_anothers_page_keeps_coming(site, upstream):
@@ -31,6 +35,26 @@ def test_a_silent_download_times_out_while_anothers_page_keeps_coming(site, upst
         assert busy.result().files
 
 
+@pytest.mark.parametrize("fault", ["rate limit", "silence"])
+def test_a_queue_at_a_failing_upstream_times_out_while_another_sends(make_site, team, fault):
+    def fail(_):
+        ended.wait(600 * (fault == "silence"))
+        return Said(429, headers={"Retry-After": "1"})
+
+    site, ended = make_site(upstream=[f"npm={team.url}/npm"], feed="/feed.json"), threading.Event()
+    names = [f"pkg:npm/{team.add_npm(f'p{it}')['name']}@1.0.0" for it in range(2 * web.CONNECTIONS)]
+    site.fetch(names.pop())
+    sizes = count()
+    site.upstream.twists["/feed.json"] = lambda _: Said(body=b"[]" + b" " * next(sizes))
+    team.twists[".*"] = fail
+    try:
+        said = site.fetch(*names, "--timeout", 3, code=6).json
+    finally:
+        ended.set()
+    assert "rate limit" not in said["reason"] and team.hits["/npm/p0/1.0.0"] < 60
+    assert fault != "silence" or sum(team.hits.values()) < 2 * web.CONNECTIONS
+
+
 async def test_a_request_in_the_queue_is_not_taken_for_a_silent_one(team, monkeypatch):
     async def until(condition):
         await asyncio.to_thread(eventually, condition)
@@ -46,10 +70,10 @@ async def test_a_request_in_the_queue_is_not_taken_for_a_silent_one(team, monkey
     ]
     try:
         await until(lambda: team.hits["/simple/"])
-        assert (first.is_asking, joined.is_asking, queued.is_asking) == (True, True, False)
-        mark = joined.mark
+        assert first.is_asking and joined.is_asking
+        marks = joined.mark, queued.mark
         async with asyncio.timeout(60):
-            while joined.mark == mark:
+            while joined.mark == marks[0] or queued.mark == marks[1]:
                 await asyncio.sleep(0.05)
     finally:
         ended.set()

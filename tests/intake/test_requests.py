@@ -1,5 +1,6 @@
 """Whose credentials a request to an upstream carries, and when it is sent again."""
 
+import asyncio
 import base64
 import time
 from email.utils import formatdate
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 from yarl import URL
 
+from keelmirror.intake import web
 from keelmirror.intake.credentials import Credentials
 from tests.support import upstream as upstreams
 from tests.support.cluster import eventually
@@ -118,3 +120,34 @@ def test_a_429_that_names_no_time_gets_one_request_in_each_longer_pause(make_sit
     assert times[-2] - times[-3] >= 2
     site.upstream.add_python("afterwards")
     site.becomes("pkg:pypi/afterwards@1.0", "allowed")
+
+
+@pytest.mark.parametrize("exempt", ["127.0.0.0/8", "a.test *.0.0.1", "127.0.0.1:{}", "10.0.0.0/8"])
+async def test_no_proxy_counts_as_users_write_it(team, tmp_path, monkeypatch, exempt):
+    monkeypatch.setenv("no_proxy", exempt.format(team.server.server_port))
+    with upstreams.running_upstream(tmp_path / "proxy") as proxy:
+        requests = web.Web([team.url], {}, proxy=proxy.url)
+        try:
+            await requests.page(f"{team.url}/simple/")
+        finally:
+            await requests.close()
+    assert (bool(proxy.hits), bool(team.hits)) == (exempt == "10.0.0.0/8", exempt != "10.0.0.0/8")
+
+
+async def test_a_proxys_password_is_sent_as_utf8():
+    async def proxy(reader, writer):
+        heads.append(await reader.readuntil(b"\r\n\r\n"))
+        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+        writer.close()
+
+    heads, url = [], "http://127.0.0.1:9/simple/"
+    async with await asyncio.start_server(proxy, "127.0.0.1") as server:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("no_proxy", "a.test")
+            port = server.sockets[0].getsockname()[1]
+            requests = web.Web([url], {}, proxy=f"http://me:p%C3%A4%E2%82%AC@127.0.0.1:{port}")
+        try:
+            await requests.page(url)
+        finally:
+            await requests.close()
+    assert base64.b64encode("me:pä€".encode()) in heads[0]

@@ -5,10 +5,8 @@ import pytest
 from tests.containers.test_derived import built, publish
 from tests.containers.test_runtimes import build, node, pulled, site
 from tests.images.conftest import agent, new_repository, repository, token
-from tests.images.test_copies import recompressed
 from tests.images.test_pull_through import hub, theirs
-from tests.support.agent import RunningAgent
-from tests.support.images import Repository, docker_registry, image, index, layer
+from tests.support.images import docker_registry, image, index
 from tests.support.known_bugs import expect_fixed
 
 __all__ = ["agent", "hub", "new_repository", "node", "repository", "site", "theirs", "token"]
@@ -55,17 +53,3 @@ def test_a_revoked_image_that_adds_no_layer_spares_its_unlisted_base(node, tmp_p
     assert "has a password" in node.refusal("child")
     done = node.host.podman("run", "--rm", base, code=None)
     expect_fixed(done.stdout == text, done.output)
-
-
-@pytest.mark.known_bug("image-some-copies-outlive-a-stop")
-def test_a_layer_that_upstream_has_lost_unfetched_is_revoked_in_another_compression(
-    make_cluster, hub, theirs, monkeypatch
-):
-    cluster = make_cluster(upstream=f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}")
-    ours = Repository(agent := RunningAgent(cluster), f"docker.io/{theirs.name}")
-    original = theirs.push(image(part := layer()))
-    assert ours.served(original)
-    monkeypatch.setattr(hub, "instead", lambda it: it.path.endswith(part.digest) and (404,))
-    assert "another compression" in cluster.keel("revoke", part.digest, "-y", "--reason=x").output
-    agent.catch_up()
-    expect_fixed(not ours.served(theirs.push(recompressed(original))), "its copy is served")

@@ -24,10 +24,18 @@ from keelmirror.client.client import Client
 from keelmirror.client.freshness import installs
 from keelmirror.client.freshness.refusals import refusal_of
 from keelmirror.config import ClientConfig
-from keelmirror.containers.image import SETTINGS, SOCKET, UNREADABLE, Image, patience, sha256_of
+from keelmirror.containers.image import (
+    SETTINGS,
+    SOCKET,
+    UNREADABLE,
+    VERDICT_SECONDS,
+    Image,
+    sha256_of,
+)
 from keelmirror.containers.judging import Answers, Images
 from keelmirror.containers.known import (
     KnownImages,
+    note_use,
     remember,
     remember_allowed,
     remember_settings,
@@ -42,7 +50,7 @@ from keelmirror.ecosystems.linked import (
 )
 from keelmirror.ecosystems.oci import with_port
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import KeelError, Refusal, Refused, inert
+from keelmirror.errors import Cause, KeelError, Refusal, Refused, inert
 from keelmirror.install.known_stops import known_stops, message
 from keelmirror.toolchains.oci.verdict import image_targets, stopped_layers
 from keelmirror.trust.tokens import IDENTITY_SOURCE
@@ -50,6 +58,9 @@ from keelmirror.verify.beats import Statement
 from keelmirror.verify.leaves import Entry, Leaf
 from keelmirror.verify.records import DOUBT_BYTES
 from keelmirror.verify.verdict import as_installed
+
+TICK_SECONDS = 0.25
+SILENT_SECONDS = 10  # without a beat, after which the mirrors count as down
 
 
 class _Question(msgspec.Struct):
@@ -83,9 +94,23 @@ class StoredImages:
         for image in (*bases, *images):
             remember(self._home, image)
         self._images = self._images or self._known.images()
-        answers = await self._judge(known := Images([*self._images, *bases, *images]), images)
-        stops = [known.stop_of(it, answers) for it in images]
+        known = Images([*self._images, *bases, *images])
+        whole = [[it] if it.config else [it, *await self._pulled_as(it, known)] for it in images]
+        answers = await self._judge(known, (it for each in whole for it in each))
+        for base in {it for each in images for it in known.related(each)} - {*images, *bases}:
+            note_use(self._home, base)  # no store may have it
+        found = ((known.stop_of(it, answers) for it in each) for each in whole)
+        stops = [next(filter(None, it), None) for it in found]
         return stops, all(known.is_listed(it, answers) for it in images)
+
+    async def _pulled_as(self, pin: Image, known: Images) -> list[Image]:
+        """The known images that a bare digest names, itself or as their index."""
+        digests, repositories = set(pin.manifests), _names(known.all)
+        names = {it for digest in digests for it in repositories[digest]}
+        asked = image_targets(map(bytes.fromhex, digests), names)
+        for target, leaves in await self._look_up(it for it in asked if it.project):
+            digests.update(it.hex() for it in links_in(target, leaves).variants)
+        return [it for it in known.all if it.config and not digests.isdisjoint(it.manifests)]
 
     async def for_hook(self, question: bytes, *, connected: bool = True) -> Verdict:
         """In an outage, only the first start waits for an answer that does not come."""
@@ -96,19 +121,47 @@ class StoredImages:
             for image in images:
                 remember(self._home, image)
             return {"trouble": "no mirror has answered since the last beat"}
+
+        async def judge() -> tuple[list[Refusal | None], bool]:
+            if not connected:
+                await self._client.locate(1)
+            return await self.verdicts(images, bases)
+
+        judging = asyncio.ensure_future(judge())
         try:
-            async with asyncio.timeout(patience(asked.strict, connected=connected)):
-                if not connected:
-                    await self._client.locate(1)
-                stops, are_listed = await self.verdicts(images, bases)
-        except (KeelError, TimeoutError) as error:
-            self._unanswered_at = head
-            why = error.refusals[0].reason if isinstance(error, Refused) else str(error)
-            return {"trouble": inert(why or "no mirror gave fresh metadata in time")}
+            is_outage = await self._wait(judging, asked.strict)
+            if not judging.done():
+                raise Refused([_late(images[0])])
+            stops, are_listed = judging.result()
+        except KeelError as error:
+            no = error.refusals[0] if isinstance(error, Refused) else None
+            if no and no.cause is Cause.UNAVAILABLE and not is_outage:
+                return {"refusal": message(_late(images[0])), "unlisted": False}
+            self._unanswered_at = self._client.head
+            return {"trouble": inert(no.reason if no else str(error))}
+        finally:
+            judging.cancel()
         return {
             "refusal": next((message(it) for it in stops if it), ""),
             "unlisted": not are_listed,
         }
+
+    async def _wait(self, judging: asyncio.Future[Any], strict: bool) -> bool:
+        """Returns whether the mirrors are down. While beats arrive, they are only busy.
+
+        It counts ticks, so that no time runs out while this process is paused or starved.
+        """
+        waited, silent, head = 0.0, 0.0, self._client.head
+        longest_gap = max(SILENT_SECONDS, 2 * self._client.link.period)
+        is_outage = True
+        while waited < VERDICT_SECONDS and (strict or silent < longest_gap):
+            if (await asyncio.wait([judging], timeout=TICK_SECONDS))[0]:
+                break
+            waited, silent = waited + TICK_SECONDS, silent + TICK_SECONDS
+            if head != (head := self._client.head):
+                silent = 0
+            is_outage = silent == waited or silent >= longest_gap
+        return is_outage
 
     async def _judge(self, known: Images, images: Iterable[Image]) -> Answers:
         """Ask about all that their verdicts rest on, and save the stops."""
@@ -230,6 +283,11 @@ class StoredImages:
             logging.warning("cannot save which digests are doubted: %s", error)
 
 
+def _late(image: Image) -> Refusal:
+    why, step = "no mirror gave a verdict in time", "try again, and check `keel status`"
+    return Refusal([*image.names, image.key][0], Cause.UNAVAILABLE, "unavailable", why, step)
+
+
 def _is_doubted(image: Image, doubts: set[bytes]) -> bool:
     layers = [*map(bytes.fromhex, sha256_of(image.layers))]
     digests = *map(bytes.fromhex, image.digests), *layers, *map(in_any_compression, layers)
@@ -251,7 +309,11 @@ async def serve_hooks(folder: Folder, current: Callable[[], StoredImages]) -> No
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         installs.begin()
         with closing(writer), suppress(*UNREADABLE, EOFError):
-            writer.write(json.dumps(await current().for_hook(await reader.read())).encode())
+            verdict = asyncio.ensure_future(current().for_hook(await reader.read()))
+            while not (await asyncio.wait([verdict], timeout=1))[0]:
+                if not writer.is_closing():
+                    writer.write(b" ")  # so that the hook goes on waiting
+            writer.write(json.dumps(verdict.result()).encode())
 
     loop, talks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
     with folder.listen(SOCKET) as listener:

@@ -39,8 +39,11 @@ class Command:
         self._names = self._sources()
 
     def images(self) -> list[Image]:
-        """Those that are stored. The others have to be pulled, which is judged too."""
-        return [*map(_image, self._inspect("image", self._names))]
+        """Those that are stored, and those that are pinned by a digest, for which BuildKit's cache
+        asks no registry. The others have to be pulled, which is judged too.
+        """
+        pinned = filter(None, map(_pinned, self._names))
+        return [*map(_image, self._inspect("image", self._names)), *pinned]
 
     def bases(self, images: list[Image]) -> list[Image]:
         listed = self._run("images", "--quiet", "--no-trunc").decode().split()
@@ -105,6 +108,8 @@ class Command:
         context = next((it for it in reversed(plain) if it == "-" or os.path.isdir(it)), ".")
         if not (names := self._values("-f", "--file")):
             is_docker = os.path.basename(self._program[0]) == "docker"
+            if is_docker and os.path.isfile(f"{context}/Containerfile"):
+                is_docker = b"podman" not in self._run("--version").lower()
             usual = ("Containerfile", "Dockerfile", "dockerfile")[is_docker:]
             paths = (f"{context}/{it}" for it in usual)
             is_remote = context == "." and "." not in plain and any("://" in it for it in plain)
@@ -176,6 +181,13 @@ def _peek_at_input() -> bytes:
     os.close(writing)
     os.dup2(reading, 0)
     return b"" if b"\0" in start else bytes(start)
+
+
+def _pinned(name: str) -> Image | None:
+    """Nothing is known of it but a digest, which may be an index's."""
+    if not (digests := sha256_of([name.partition("@")[2]])):
+        return None
+    return Image(sha256(name.encode()).hexdigest(), [in_full(name)], digests, [], digests)
 
 
 def _image(described: Any) -> Image:

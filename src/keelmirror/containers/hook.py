@@ -18,7 +18,6 @@ from keelmirror.containers.image import (
     UnknownBase,
     UnknownImage,
     parse_json,
-    patience,
     read_json,
 )
 from keelmirror.install.stop_files import DAMAGED, read_stop
@@ -39,7 +38,8 @@ _WAY_OUT = (
     "run it from an image, which `podman import` makes of a folder,"
     " or run `keel setup --containers` again with --allow-unknown-images"
 )
-_LOADING_SECONDS = 20  # for a process that asks in the agent's place
+_SILENT_SECONDS = 3  # of the agent, which sends a space each second until it has the verdict
+_ALONE_SECONDS = 300  # for a process that asks in the agent's place, and has its own limits
 
 
 def main(home: str, strict: bool, arguments: list[str], allow_unknown: bool = False) -> None:
@@ -106,12 +106,12 @@ def _stop(
     try:
         try:
             # The agent may be another user, who cannot read the store.
-            if (answer := _ask_agent(question, home, strict))["unlisted"]:
+            if (answer := _ask_agent(question, home))["unlisted"]:
                 bases = [*map(vars, find_bases())]
-                answer = _ask_agent(question | {"bases": bases}, home, strict) if bases else answer
+                answer = _ask_agent(question | {"bases": bases}, home) if bases else answer
         except (OSError, EOFError):
             bases = [*map(vars, _stored_bases(find_bases))]
-            answer = _ask_mirrors(question | {"bases": bases}, home, strict)
+            answer = _ask_mirrors(question | {"bases": bases}, home)
         return str(answer["refusal"])
     except (OSError, EOFError, ValueError, UnknownImage) as error:
         trouble = str(error)
@@ -182,9 +182,9 @@ def _saved_refusal(image: Image, home: str) -> str:
     return next(filter(None, [*of_indexes * all(of_indexes), *map(refusal, image.own_digests)]), "")
 
 
-def _ask_agent(question: "dict[str, Any]", home: str, strict: bool) -> "Any":
+def _ask_agent(question: "dict[str, Any]", home: str) -> "Any":
     connection, line = socket.socket(socket.AF_UNIX), b""
-    connection.settimeout(patience(strict) + 1)
+    connection.settimeout(_SILENT_SECONDS)
     try:
         at_socket(home, connection.connect, SOCKET)
         connection.sendall(marshal.dumps(question, 2))
@@ -196,7 +196,7 @@ def _ask_agent(question: "dict[str, Any]", home: str, strict: bool) -> "Any":
     return _answer_in(line)
 
 
-def _ask_mirrors(question: "dict[str, Any]", home: str, strict: bool) -> "Any":
+def _ask_mirrors(question: "dict[str, Any]", home: str) -> "Any":
     """In a process that does the agent's part once, as the user whose home it is. An agent that
     was started from here would live in the runtime's namespaces and cgroup.
     """
@@ -210,18 +210,18 @@ def _ask_mirrors(question: "dict[str, Any]", home: str, strict: bool) -> "Any":
             input=marshal.dumps(question, 2),
             capture_output=True,
             cwd="/",
-            timeout=patience(strict, connected=False) + _LOADING_SECONDS,
+            timeout=_ALONE_SECONDS,
             **(as_owner if os.geteuid() == 0 != owner.st_uid else {}),
         )
-    except subprocess.TimeoutExpired:
-        raise ValueError("no agent answers, and no mirror did in time") from None
+    except subprocess.TimeoutExpired:  # which shows no outage
+        return {"refusal": "refused a container: this machine is too busy to ask for its verdict"}
     if not done.stdout:
         raise ValueError(done.stderr.decode(errors="replace").strip().rpartition("\n")[2])
     return _answer_in(done.stdout)
 
 
 def _answer_in(line: bytes) -> "Any":
-    if not line:
+    if not line.strip():
         raise EOFError("the agent has ended")
     if "trouble" in (answer := parse_json(line)):
         raise ValueError(answer["trouble"])

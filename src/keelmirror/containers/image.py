@@ -18,6 +18,7 @@ DOUBTED = (
 )
 DOUBT_BYTES = 8  # as in `verify.records`, which takes too long to import
 SETTINGS = "images/settings.json"  # the configuration by which the hook asks without an agent
+VERDICT_SECONDS = 30  # for which a start waits for mirrors that are busy, or with --strict
 SOCKET = "starts"  # at which the agent answers the hook
 COMMANDS = "podman", "docker"  # which copy from images without a container
 SHIM = "containerd-shim-"  # how the names of containerd's shims start
@@ -135,11 +136,6 @@ class Image:
         lists = {name: it for name, it in vars(self).items() if name != "key"}
         fields = (f'"{name}":[{",".join(map(quoted, it))}]' for name, it in lists.items())
         return f'{{"key":{quoted(self.key)},{",".join(fields)}}}'.encode()
-
-
-def patience(strict: bool, *, connected: bool = True) -> float:
-    """The seconds for which a start waits for the mirrors."""
-    return 30 if strict else 2 if connected else 5
 
 
 def sha256_of(digests: list[str]) -> list[str]:

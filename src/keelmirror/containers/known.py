@@ -1,7 +1,7 @@
 """The images that this machine has pulled or started, in KEEL_HOME."""
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -17,7 +17,9 @@ from keelmirror.containers.image import (
     UNREADABLE,
     Image,
     UnknownImage,
+    parse_json,
     read_json,
+    sha256_of,
 )
 from keelmirror.disk import replace_file
 
@@ -40,6 +42,28 @@ def remember(home: Path, image: Image) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
         replace_file(path, data, sync="-" in image.key)  # the store cannot tell that again
         _trim(path.parent, MAX_IMAGES)
+
+
+def note_use(home: Path, image: Image) -> None:
+    with suppress(OSError):
+        os.utime(home / KNOWN / image.key)
+
+
+def remember_served(
+    home: Path, repository: str, manifest: bytes, blobs: Sequence[bytes], config: bytes
+) -> None:
+    """With its unpacked layers, since BuildKit builds on images that no store ever has."""
+    image = Image(manifest.hex(), [repository], [manifest.hex()], [it.hex() for it in blobs])
+    with suppress(*UNREADABLE):
+        earlier = Image(**read_json(str(home / KNOWN), image.key))
+        if earlier.blobs == image.blobs:
+            earlier.names = sorted({*earlier.names, repository})
+            image = earlier
+    with suppress(*UNREADABLE, RecursionError):  # an artifact's configuration may be anything
+        (configured := Image(**vars(image))).configure(parse_json(config))
+        if len(sha256_of(configured.layers)) == len(configured.layers):
+            image = configured
+    remember(home, image)
 
 
 def remember_allowed(home: Path, configs: Mapping[str, bool]) -> None:

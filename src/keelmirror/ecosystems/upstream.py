@@ -188,6 +188,10 @@ class AddressedUpstream(UpstreamProtocol):
     async def find_files(self, upstream: UpstreamFiles, wanted: Target) -> list[Remote]:
         """The usual files of a release that are there, and the wanted one if it names a file."""
 
+    async def stated_date(self, upstream: UpstreamFiles, release: Target) -> int:
+        """For files that come without Last-Modified, if the protocol has a date. Otherwise 0."""
+        return 0
+
     async def hashes_of(self, upstream: UpstreamFiles, file: Remote) -> dict[str, str]:
         """What lies beside a file, if the protocol has checksums."""
         return {}

@@ -26,9 +26,14 @@ _GAPS = {
     " stopped. That takes its bytes",
     "prefixes": "images that have this layer in another compression are stopped only in the"
     " repositories that your token may stop. For all, repeat this with a token without prefixes",
-    "unknown": "no file here has this digest. If it is an image's index, it could not be read, and"
-    " its platforms are not stopped: stop them too, or name it as pkg:oci/REPOSITORY@{}",
+    "unknown": "no file here has this digest. If it is a layer's diff ID, the images with that"
+    " layer are stopped. If it is an image's index, it could not be read, and its platforms are not"
+    " stopped: stop them too, or name it as pkg:oci/REPOSITORY@{}",
 }
+_STATED = (
+    "this layer was not unpacked, so images that have it in another compression are held by the"
+    " diff ID that its image states. `keel release {}` ends that"
+)
 
 
 def gaps(saved: SavedStops) -> list[tuple[Unread, str]]:
@@ -36,7 +41,9 @@ def gaps(saved: SavedStops) -> list[tuple[Unread, str]]:
     unread, (found, trouble) = saved.outcome.unread_bytes, saved.sought
     seeking = f". Intake has yet to ask all upstreams for it ({trouble})" * bool(trouble)
     return [
-        (it, _GAPS[it.kind].format(it.digest) + seeking * (it.kind == "unknown"))
+        (it, _STATED.format(" ".join(it.stated)))
+        if it.held
+        else (it, _GAPS[it.kind].format(it.digest) + seeking * (it.kind == "unknown"))
         for it in unread
         if it.digest not in found
     ]

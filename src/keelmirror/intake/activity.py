@@ -18,6 +18,7 @@ class Activity:
 
     def __init__(self) -> None:
         self._requests = self._ended = 0
+        self._queues: list[Callable[[], int]] = []
         self._bodies: set[StreamReader] = set()
         self._awaited: dict[asyncio.Future[Any], Activity] = {}
 
@@ -32,13 +33,14 @@ class Activity:
 
     @property
     def is_asking(self) -> bool:
-        """Whether it waits for an upstream, and not just for a turn or for this node."""
-        return self._requests > 0 or any(it.is_asking for it in self._awaited.values())
+        """Whether it waits for an upstream or for a turn at one, and not just for this node."""
+        is_own = self._requests > 0 or bool(self._queues)
+        return is_own or any(it.is_asking for it in self._awaited.values())
 
     @property
     def mark(self) -> tuple[object, ...]:
-        """Changes when bytes arrive for it, and when a part of it ends."""
-        arrived = sum(it.total_bytes for it in self._bodies)
+        """Changes when bytes arrive for it or for those ahead of it, and when a part of it ends."""
+        arrived = sum(it.total_bytes for it in self._bodies) + sum(it() for it in self._queues)
         return self._ended, arrived, *(it.mark for it in self._awaited.values())
 
     def wait_for(self, other: "Activity", until: asyncio.Future[Any]) -> None:
@@ -59,17 +61,19 @@ class Activity:
             self._ended += 1
 
     @contextmanager
-    def queued(self) -> Iterator[None]:
-        """Within `asking`: others' requests go first, so their progress brings this one nearer."""
-        self._requests -= 1
+    def queued(self, progress: Callable[[], int]) -> Iterator[None]:
+        """Others' requests go first. `progress` counts theirs, which brings this one nearer."""
+        self._queues.append(progress)
         try:
             yield
         finally:
-            self._requests += 1
+            self._queues.remove(progress)
 
     @asynccontextmanager
-    async def turn(self, turns: asyncio.Semaphore) -> AsyncIterator[None]:
-        with self.queued():
+    async def turn(
+        self, turns: asyncio.Semaphore, progress: Callable[[], int]
+    ) -> AsyncIterator[None]:
+        with self.queued(progress):
             await turns.acquire()
         try:
             yield

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import islice
 from pathlib import Path
 
@@ -99,7 +100,8 @@ class AddressedRegistry(Registry):
         async def date(file: Remote) -> None:
             try:
                 if status := await self.status(file.url):
-                    times[file.filename] = status.modified
+                    stated = partial(self.protocol.stated_date, self, Target.of(file.seen).release)
+                    times[file.filename] = status.modified or await stated()
             except Trouble as error:
                 failed[file.version] = error
 

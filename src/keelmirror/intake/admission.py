@@ -362,7 +362,8 @@ class Admitter:
     ) -> int:
         reconciler, seen = self._reconciler, remote.seen
         try:
-            async with self._spools[registry.name], registry.file(remote) as found:
+            turn = registry.web.file_turn(registry.base, self._spools[registry.name])
+            async with turn, registry.file(remote) as found:
                 (entry, attachments), path = found
                 await self._stated.meet(entry)
                 if reconciler.is_stopped(entry):  # by its bytes, or while they were on their way

@@ -4,6 +4,7 @@ import re
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.request import parse_http_list, parse_keqv_list
@@ -52,6 +53,10 @@ class ImageRegistry:
         self.source, self.base, self._web = host, base, web
         api = str(URL(base).with_user(None)).rstrip("/")
         self._api = api if "v2" in URL(base).parts else f"{api}/v2"
+        self._below = f"{URL(self._api).path}/".partition("/v2/")[2].strip(
+            "/"
+        )  # the start of all its names
+        self.turn = partial(web.file_turn, base)
         self._logins: dict[str, tuple[str, float]] = {}  # by name, with when to renew each
         self._exchanges: Flights[tuple[str, float]] = Flights(0)
 
@@ -155,7 +160,8 @@ class ImageRegistry:
         try:
             fields = {k.lower(): v for k, v in parse_keqv_list(parse_http_list(challenge)).items()}
             query = {key: fields[key] for key in fields.keys() & {"service"}}
-            realm = URL(fields["realm"]).update_query(query | {"scope": f"repository:{name}:pull"})
+            scope = f"repository:{f'{self._below}/{name}'.lstrip('/')}:pull"
+            realm = URL(fields["realm"]).update_query(query | {"scope": scope})
             if self.base.startswith("https:") and realm.scheme != "https":
                 raise ValueError("it is to be had without https")
             login = self._web.login_of(self.base)

@@ -129,7 +129,12 @@ class ImageAdmitter:
         with suppress(TimeoutError):  # the tag is of use as it is, and the look goes on
             async with asyncio.timeout(AWAITED_SECONDS):
                 return await look
-        return 0
+        return await self._move_back(target)
+
+    async def _move_back(self, tag: Target) -> int:
+        """While upstream fails, to the image that was pulled, if none has been since."""
+        former = self._moved.pulled_instead(tag)
+        return await self._move(tag, former) if former else 0
 
     async def _follow(self, tag: Target) -> int:
         """If that fails, or the new image is too young, the tag stays where it is."""
@@ -144,6 +149,8 @@ class ImageAdmitter:
         except KeelError as error:
             if old:
                 self._reconciler.memory.trouble(subject, f"{tag} may be out of date: {error}")
+                if index := await self._move_back(tag):
+                    return index
             raise
         self._reconciler.memory.trouble(subject, "")
         if new == old:
@@ -152,6 +159,8 @@ class ImageAdmitter:
             await self._admit(tag, digest, MANIFEST)
             if old and self._is_kept_out_by_repository(new, digest):
                 return 0
+        if new and (pulled := self._moved.pulled_instead(tag)) and pulled != new:
+            await self._move(tag, old := pulled)  # which its leaf then keeps as the one before
         index = await self._move(tag, new)
         if old and new:
             self._moved.note(old, new)
@@ -264,7 +273,7 @@ class ImageAdmitter:
 
     async def _store_blob(self, file: Target, digest: bytes) -> int:
         registry, name = self._place(file)
-        async with self._turns[registry]:
+        async with registry.turn(self._turns[registry]):
             with tempfile.NamedTemporaryFile(dir=self._spool) as spool:
                 await registry.download(name, digest, path := Path(spool.name))
                 blob, chunks = await asyncio.to_thread(hash_file, path)

@@ -372,7 +372,7 @@ class Intake:
             while not (await asyncio.wait([work], timeout=REPORT_SECONDS))[0]:
                 moved = progress != (progress := self._progress()) or self._poller.is_working
                 is_own = marks != (marks := [it.mark for it in unfinished.values()])
-                # Others' progress counts only for a target that may be in a queue behind them.
+                # Others' progress counts only for a target that waits for this node's own work.
                 if moved and (is_own or not all(it.is_asking for it in unfinished.values())):
                     await response.write(frame(WORKING))
             index = max([(await self._catalog_writer.beat_at()).says.index, *work.result()])

@@ -12,7 +12,15 @@ from typing import Any
 
 import msgspec
 
-from keelmirror.ecosystems.linked import BLOB, MANIFEST, digest_in, file_by_digest, links_in
+from keelmirror.ecosystems.linked import (
+    BLOB,
+    MANIFEST,
+    digest_in,
+    file_by_digest,
+    formerly_tagged,
+    links_in,
+    tagged,
+)
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.intake.web import Absent
@@ -56,6 +64,23 @@ class MovedTags:
         if (before := digest_in(old.version)) and (after := digest_in(new.version)):
             with suppress(asyncio.QueueFull):
                 self._moves.put_nowait((new.whole, before, after))
+
+    def pulled_instead(self, tag: Target) -> Target | None:
+        """The allowed image that a tag had before, if that is here and the present one is not."""
+        leaves = self._leaves(tag)
+        now, former = tagged(tag, leaves), formerly_tagged(tag, leaves)
+        new, old = (digest_in(it.version) if it else None for it in (now, former))
+        if not (new and old and all(self._admitted(tag, it, MANIFEST) for it in (new, old))):
+            return None
+        return former if self._is_here(tag, old) and not self._is_here(tag, new) else None
+
+    def _is_here(self, repository: Target, top: bytes) -> bool:
+        """For some platform. Its lower layers may be a base that runtimes have from elsewhere."""
+        images = (
+            self._links(repository, it) for it in (top, *self._links(repository, top).variants)
+        )
+        own = ((it.parts[0], it.parts[-1]) for it in images if it.parts)
+        return any(all(self._admitted(repository, it, BLOB) for it in each) for each in own)
 
     async def run(self) -> None:
         while True:

@@ -4,15 +4,16 @@ import asyncio
 import ipaddress
 import socket
 import time
+from base64 import b64encode
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
-from contextlib import asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from datetime import UTC
 from email.utils import parsedate_to_datetime
 from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, TypeVar
-from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore[attr-defined]  # which the stubs lack
+from urllib.request import getproxies_environment
 
 import aiohttp
 from aiohttp.abc import ResolveResult
@@ -25,6 +26,7 @@ from keelmirror.intake.activity import Activity
 from keelmirror.intake.credentials import Credentials, Origin, origin
 from keelmirror.wire.calls import cannot_connect, describe
 from keelmirror.wire.frames import read_at_least
+from keelmirror.wire.no_proxy import is_exempt
 
 T = TypeVar("T")
 
@@ -92,9 +94,9 @@ class _Again(Trouble):
 
 
 class _Paused(Trouble):
-    def __init__(self, seconds: float) -> None:
+    def __init__(self, seconds: float, limit: "Limit") -> None:
         super().__init__(f"it asks for no requests in the next {max(seconds, 1):.0f} s")
-        self.seconds = seconds
+        self.seconds, self.limit = seconds, limit
 
 
 class Limit:
@@ -106,7 +108,11 @@ class Limit:
 
     def __init__(self) -> None:
         self._until = self._next_trial = self._limited_at = 0.0
-        self._backoff, self._is_limited = 0.0, False
+        self._backoff, self._is_limited, self._answers = 0.0, False, 0
+
+    def answers(self) -> int:
+        """How many requests it has let through."""
+        return self._answers
 
     def wait(self, now: float) -> float:
         """How long a request must wait. If it need not, it is taken to be sent."""
@@ -125,6 +131,7 @@ class Limit:
             self._is_limited, self._limited_at, self._next_trial = True, now, now + self._backoff
 
     def answered(self, sent: float) -> None:
+        self._answers += 1
         if sent >= self._limited_at:
             self._is_limited, self._next_trial, self._backoff = False, 0, self._backoff / 2
 
@@ -220,10 +227,18 @@ class Web:
         self.is_anothers: dict[str, Callable[[URL], bool]] = {}  # by source: see `Deferred`
         self._limits = defaultdict[tuple[Origin, str], Limit](Limit)  # by source too
         self.received = Counter[str]()  # bytes, by source
+        self._pages, self._files = Counter[str](), Counter[str]()  # steps of progress, by source
 
     async def close(self) -> None:
         await self._direct.close()
         await self._proxied.close()
+
+    def file_turn(self, source: str, turns: asyncio.Semaphore) -> AbstractAsyncContextManager[None]:
+        """A place in a queue of downloads, which only that source's files bring nearer."""
+        return Activity.current().turn(turns, lambda: self._files[source])
+
+    def _page_turn(self, source: str) -> AbstractAsyncContextManager[None]:
+        return Activity.current().turn(self._page_turns[source], lambda: self._pages[source])
 
     def logs_in(self, source: str) -> bool:
         return bool(self.login_of(source))
@@ -255,8 +270,8 @@ class Web:
                 BytesIO(),
                 self._open(url, source, headers, raw=False, body=body, quota=quota),
             )
-            async with Activity.current().turn(self._page_turns[source]), request as response:
-                reply = await self._copy(response, answer, MAX_PAGE_BYTES, source)
+            async with self._page_turn(source), request as response:
+                reply = await self._copy(response, answer, MAX_PAGE_BYTES, source, self._pages)
             return reply._replace(body=answer.getvalue())
 
         return await self._insist(url, attempt, QUOTA_SECONDS if quota else 0)
@@ -285,12 +300,12 @@ class Web:
             while True:
                 before, rest = kept, {"Range": f"bytes={kept}-" if kept else ""}
                 request = self._open(url, source, headers | rest, raw=True, hashed=hashed)
-                async with Activity.current().turn(self._file_turns[source]), request as response:
+                async with self.file_turn(source, self._file_turns[source]), request as response:
                     with naming_disk_trouble(path.parent):
                         file = path.open("ab" if response.status == 206 else "wb", buffering=0)
                     with file:
                         try:
-                            return await self._copy(response, file, limit, source)
+                            return await self._copy(response, file, limit, source, self._files)
                         except (aiohttp.ClientError, OSError):
                             # A cut after progress is no failed attempt.
                             if (kept := file.tell() * resume) < before + STEP_BYTES:
@@ -312,7 +327,8 @@ class Web:
 
         async def attempt() -> Mapping[str, str]:
             request = self._open(url, source, headers, raw=True, method="HEAD", quota=quota)
-            async with Activity.current().turn(self._page_turns[source]), request as response:
+            async with self._page_turn(source), request as response:
+                self._pages[source] += 1
                 return response.headers
 
         return await self._insist(url, attempt)
@@ -325,9 +341,15 @@ class Web:
         return b""
 
     async def _copy(
-        self, response: aiohttp.ClientResponse, file: BinaryIO, limit: int, source: str
+        self,
+        response: aiohttp.ClientResponse,
+        file: BinaryIO,
+        limit: int,
+        source: str,
+        progress: Counter[str],
     ) -> WebPage:
         while chunks := await read_at_least(response.content, STEP_BYTES, self._patience):
+            progress[source] += 1
             self.received[source] += sum(map(len, chunks))
             with naming_disk_trouble(Path(getattr(file, "name", "")).parent):
                 left = memoryview(b"".join(chunks))
@@ -352,7 +374,7 @@ class Web:
             except _Paused as error:
                 if time.monotonic() + error.seconds > end:
                     raise Trouble(f"{shown(url)}: {error}, by its rate limit") from None
-                with Activity.current().queued():  # without a turn, which other sources need
+                with Activity.current().queued(error.limit.answers):  # and without a turn
                     await asyncio.sleep(min(error.seconds, 1))  # an answer to another may end it
             except (aiohttp.InvalidURL, ValueError):
                 raise Trouble(f"{shown(url)}: it has a malformed link or header") from None
@@ -392,16 +414,19 @@ class Web:
             await self._check(url, proxied=bool(proxy))
             limit, began = self._limits[origin(url), source + quota], time.monotonic()
             if pause := limit.wait(began):
-                raise _Paused(pause)
+                raise _Paused(pause, limit)
             is_own = origin(url) == origin(_parse(link))
             login = headers.get("Authorization") if is_own else None
             sent = {**headers, "Authorization": login or self._credentials.header(url, source)}
+            at_proxy = _login_at(proxy)
+            sent |= at_proxy if url.scheme == "http" else {}  # otherwise it goes with CONNECT
             async with asyncio.timeout(self._patience):
                 response = await (self._proxied if proxy else self._direct).request(
                     method if body is None else "POST",
                     url.with_user(None),
                     data=body,
-                    proxy=proxy,
+                    proxy=proxy.with_user(None) if proxy else None,
+                    proxy_headers=at_proxy,
                     headers={name: text for name, text in sent.items() if text},
                     allow_redirects=False,
                     auto_decompress=not raw,
@@ -425,11 +450,11 @@ class Web:
             url = following
         raise Trouble("it redirects without end")
 
-    def _proxy_for(self, url: URL) -> str | None:
+    def _proxy_for(self, url: URL) -> URL | None:
         proxy = self._proxies.get(url.scheme) or self._proxies.get("all")
-        if not proxy or proxy_bypass_environment(f"{url.host}:{url.port}", self._proxies):
+        if not proxy or is_exempt(f"{url.host}:{url.port}", self._proxies.get("no", "")):
             return None
-        return proxy if "://" in proxy else f"http://{proxy}"
+        return URL(proxy if "://" in proxy else f"http://{proxy}")
 
     async def _check(self, url: URL, *, proxied: bool) -> None:
         scheme, host, port = origin(url)
@@ -441,6 +466,14 @@ class Web:
         elif proxied:
             with suppress(OSError):  # behind a proxy, public names often do not resolve
                 await self._fence.resolve(host, port, socket.AF_UNSPEC)
+
+
+def _login_at(proxy: URL | None) -> dict[str, str]:
+    """In UTF-8, where aiohttp would take Latin-1."""
+    if not (proxy and (proxy.user or proxy.password)):
+        return {}
+    secret = b64encode(f"{proxy.user or ''}:{proxy.password or ''}".encode()).decode()
+    return {"Proxy-Authorization": f"Basic {secret}"}
 
 
 def _turns() -> asyncio.Semaphore:
@@ -458,7 +491,7 @@ def _note_limit(limit: Limit, response: aiohttp.ClientResponse, sent: float) -> 
     else:
         limit.answered(sent)
     if status == 429:
-        raise _Paused(0)  # the next attempt learns how long
+        raise _Paused(0, limit)  # the next attempt learns how long
 
 
 def _check_status(response: aiohttp.ClientResponse, asked: Mapping[str, str], is_own: bool) -> None:

@@ -209,7 +209,9 @@ class Pool:
     async def _dial(self, url: str) -> PooledConnection:
         """Directly, and through the user's proxy too if that fails or is silent."""
         address = calls.address(url)
-        if address.scheme != "https" or not (proxy := proxies.named_for(address.hostname or "")):
+        if address.scheme != "https" or not (
+            proxy := proxies.named_for(address.hostname or "", address.port or 443)
+        ):
             return await self._dial_by(url, self._socket)
         settled, is_reached = asyncio.Event(), False
 

@@ -12,19 +12,25 @@ from urllib.parse import SplitResult, unquote, urlsplit
 from keelmirror.errors import BadAnswer
 from keelmirror.wire import calls
 from keelmirror.wire.names import resolve
+from keelmirror.wire.no_proxy import is_exempt
 from keelmirror.wire.replies import Reply
 
 _VARIABLES = "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"  # in curl's order
 
 
-def named_for(host: str) -> str:
+def named_for(host: str, port: int) -> str:
     """The URL of the proxy that the environment names for TLS with a host, if any."""
     proxy = next(filter(None, map(os.environ.get, _VARIABLES)), "")
     if not proxy or calls.is_loopback(host):
         return ""
-    from urllib.request import proxy_bypass  # slow to import
-
-    return "" if proxy_bypass(host) else proxy if "://" in proxy else f"http://{proxy}"
+    exempt = os.environ.get("no_proxy", os.environ.get("NO_PROXY", ""))
+    return (
+        ""
+        if is_exempt(f"{host}:{port}", exempt)
+        else proxy
+        if "://" in proxy
+        else f"http://{proxy}"
+    )
 
 
 def authorization(proxy: SplitResult) -> bytes:

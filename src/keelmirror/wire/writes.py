@@ -432,6 +432,8 @@ class Unread(msgspec.Struct, frozen=True):
     # With "prefixes", the other compressions in repositories that its token may not stop.
     kind: Literal["manifest", "layer", "unknown", "prefixes"]
     digest: str  # for a manifest, that of its configuration
+    stated: tuple[str, ...] = ()  # a layer's diff IDs, by the word of its images' publishers
+    held: bool = False  # the command has held those
 
 
 class Outcome(msgspec.Struct, frozen=True):

@@ -15,12 +15,12 @@ from pathlib import Path
 from typing import Protocol
 
 from keelmirror.agent.base.access import Address, listening_socket, peer_socket
-from keelmirror.run.exemptions import is_exempt
 from keelmirror.run.installers import INSTALLERS, INTERPRETER, installer_in, installer_named
 from keelmirror.run.launcher import COMMAND, PROXY
 from keelmirror.run.sources import configured_sources, machine_defaults, named_sources
 from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.installer import Installer, Invocation, own_value
+from keelmirror.wire.no_proxy import is_exempt
 
 Require = Callable[[list[bytes]], Awaitable[None]]  # raises Refused if a digest is stopped
 

@@ -9,7 +9,7 @@ import time
 from base64 import b64encode
 from contextvars import ContextVar
 from urllib.parse import urlsplit
-from urllib.request import getproxies_environment, proxy_bypass
+from urllib.request import getproxies_environment
 
 from aiohttp import web
 
@@ -22,6 +22,7 @@ from keelmirror.ecosystems.oci import OCI
 from keelmirror.errors import KeelError
 from keelmirror.toolchains.oci.routes import OciProblem, error_answer
 from keelmirror.toolchains.registry.interface import READ
+from keelmirror.wire.no_proxy import is_exempt
 
 REGISTRY: ContextVar[str] = ContextVar("registry", default="")  # that this connection is for
 FALLBACK_SECONDS = 5
@@ -56,7 +57,7 @@ class DockerProxy:
             connection.send(f"HTTP/1.1 403 {said}\r\nConnection: close\r\n\r\n".encode())
             return True
         scheme = "https" if head.startswith(b"CONNECT ") else "http"
-        proxy = _own_proxy(scheme, host, connection.getsockname()[1])
+        proxy = _own_proxy(scheme, f"{host}:{port}", connection.getsockname()[1])
         await forward(connection, [host], port, proxy, service.withheld, None, iter(()))
         return True
 
@@ -94,8 +95,9 @@ async def _registry_at(service: Service, host: str, port: int) -> str:
     return next((it.source for it in known if it.source in names), "")
 
 
-def _own_proxy(scheme: str, host: str, own_port: int) -> str:
+def _own_proxy(scheme: str, authority: str, own_port: int) -> str:
     """That of the agent's environment, unless that is the agent."""
-    proxy = "" if proxy_bypass(host) else getproxies_environment().get(scheme, "")
+    proxies = getproxies_environment()
+    proxy = "" if is_exempt(authority, proxies.get("no", "")) else proxies.get(scheme, "")
     place = urlsplit(proxy := f"http://{proxy}" if proxy and "://" not in proxy else proxy)
     return "" if place.port == own_port and is_loopback_host(place.hostname or "") else proxy

@@ -22,8 +22,7 @@ from keelmirror.agent.registry.requests import REMOTE, REMOTE_CALLER, SERVICE, t
 from keelmirror.client.client import Client
 from keelmirror.client.lost import is_lost
 from keelmirror.config import placeholder_origins
-from keelmirror.containers.image import Image
-from keelmirror.containers.known import remember
+from keelmirror.containers.known import remember_served
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import Listing
 from keelmirror.ecosystems.targets import Target
@@ -292,10 +291,11 @@ class AgentExchange:
         query = UpstreamQuery(self.ecosystem, kind, list(map(str, subjects)))
         return await self._service.client.queries.ask(query, optional=optional)
 
-    def watch_image(self, repository: Target, manifest: bytes, blobs: Sequence[bytes]) -> None:
+    def watch_image(
+        self, repository: Target, manifest: bytes, blobs: Sequence[bytes], config: bytes = b""
+    ) -> None:
         if not self.request.get(REMOTE):
-            key, parts = manifest.hex(), [it.hex() for it in blobs]
-            remember(self.home, Image(key, [repository.project], [key], parts))
+            remember_served(self.home, repository.project, manifest, blobs, config)
 
     async def ping(self) -> None:
         await self._service.client.refresh()

@@ -85,14 +85,17 @@ def stop_other_compressions(
     """After the stop of a layer. A revocation becomes a tombstone at `in_any_compression`.
 
     Otherwise an ended hold there leads to the layer's own leaf, which says if it is still stopped.
+    A digest that no file has gets that too, since it may be a diff ID.
     For a token with prefixes it has those as its `versions`, and counts only in their repositories.
     """
-    record(plan, layer := step.target.digest or b"", unpacked)
+    layer = step.target.digest or b""
+    if is_listed := plan.count_naming(layer):
+        record(plan, layer, unpacked)
     key = tombstone_key(digest := in_any_compression(unpacked))
     stop = plan.stop_of(digest) or HeldBytes(digest)
     if unpacked in UBIQUITOUS or type(stop) is not HeldBytes:
         return
-    if not step.limited and type(plan.stop_of(layer)) is Tombstone:
+    if is_listed and not step.limited and type(plan.stop_of(layer)) is Tombstone:
         if step.op.action == "revoke":  # a hold must not make a team's revocation everyone's
             plan.amend(key, Tombstone(digest, step.op.reason))
         return

@@ -17,6 +17,7 @@ from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import is_linked
+from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, UsageError
 from keelmirror.node.process import run_in_background
@@ -81,6 +82,8 @@ def plain_targets(view: View, first: int, texts: Sequence[str]) -> Iterator[Plai
 def _digest(view: View, position: int, digest: bytes) -> PlainTarget | None:
     keys, stops = list({*view.keys_naming(digest)}), view.at(tombstone := tombstone_key(digest))
     if keys[1:] or [*map(type, stops)] not in ([], [Tombstone]):
+        return None
+    if not keys and any(view.projects(f"{OCI.name}/")):  # it may be an index or a layer's diff ID
         return None
     entries = []
     if keys:

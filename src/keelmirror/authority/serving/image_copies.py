@@ -10,6 +10,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from keelmirror.authority.blobs.opening import open_stored
 from keelmirror.authority.blobs.origin import OriginStore
 from keelmirror.authority.blobs.stores.contents import is_admitted
@@ -28,12 +30,14 @@ from keelmirror.ecosystems.linked import (
 )
 from keelmirror.ecosystems.oci.manifests import MAX_BYTES, BadManifest, read_config, read_manifest
 from keelmirror.node.lanes import each
+from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.digests import matches
-from keelmirror.verify.leaves import Blob, Tombstone
+from keelmirror.verify.leaves import Blob, Setting, Tombstone, settings_prefix
 from keelmirror.wire.writes import Unread
 
 WAIT_SECONDS, TICK_SECONDS = 10, 0.25  # for all the files of one write
 AT_ONCE = 32
+MAX_USERS = 16  # of a layer's images, whose configurations are read
 
 
 class SlowLayer(NamedTuple):
@@ -53,6 +57,21 @@ class Identities:
         self._left, self._counted_at = float(WAIT_SECONDS), 0.0
         self.unread: list[Unread] = []  # since the caller last emptied it
         self.slow: list[SlowLayer] = []
+        self._diff_ids: set[bytes] | None = None
+
+    async def with_known_layer(self, plan: Overlay, step: StopStep) -> StopStep:
+        """A hold needs bytes that the catalog knows, and a layer's unpacked form is among those."""
+        digest = step.target.digest
+        if step.op.action != "hold" or not digest or step.limited or plan.count_naming(digest):
+            return step
+        if self._diff_ids is None:
+            self._diff_ids, pace = set(), TimeSlicer()
+            for _, leaf in plan.view.leaves(settings_prefix(copies.UNPACKED)):
+                self._diff_ids.update([leaf.value] if type(leaf) is Setting else ())
+                if pace.due():
+                    await pace.rest()
+        is_known = digest in self._diff_ids
+        return step._replace(op=replace(step.op, even_unknown=True)) if is_known else step
 
     async def added_to(self, plan: Overlay, steps: list[Step]) -> list[Step]:
         if len(steps) == 1:  # with no task, which would take a burst's write out of its turn
@@ -70,6 +89,8 @@ class Identities:
             return step
         target = step.target
         own = digest_in(target.version) if is_linked(target) else target.digest
+        if own and target.digest and not (step.limited or plan.count_naming(own)):
+            return step._replace(read=Read(unpacked=own))  # it may be a layer's diff ID
         if not own or not any(is_linked(it) for _, it in plan.naming(own, 1)):
             return step
         if target.digest and is_only_part(plan, own):
@@ -79,8 +100,8 @@ class Identities:
         return step._replace(read=Read(tuple((it, kind) for it, kind in kinds if kind)))
 
     async def _of_layer(self, plan: Overlay, step: StopStep, layer: bytes) -> bytes:
-        users = (links_of(plan, *it).parts for it in plan.naming(layer, 1))
-        if not any(layer in it[1:] for it in users):
+        named = (links_of(plan, *it).parts for it in plan.naming(layer, MAX_USERS))
+        if not (users := [it for it in named if layer in it[1:]]):
             return b""
         unpacked = plan.setting(copies.UNPACKED, layer.hex())
         if not unpacked and (blob := _stored(plan, layer)):
@@ -91,10 +112,22 @@ class Identities:
                 self.slow.append(SlowLayer(step, work))
             unpacked = work.result() if work.done() else b""
         if not unpacked:
-            self.unread.append(Unread(0, "layer", version_of(layer)))
+            stated = await self._stated_diff_ids(plan, layer, users)
+            self.unread.append(Unread(0, "layer", version_of(layer), stated))
         if step.limited:
             self.unread.append(Unread(0, "prefixes", version_of(layer)))
         return unpacked or b""
+
+    async def _stated_diff_ids(
+        self, plan: Overlay, layer: bytes, users: list[tuple[bytes, ...]]
+    ) -> tuple[str, ...]:
+        """What its images' configurations say that it unpacks to."""
+        stated = set[bytes]()
+        for config, *layers in users[:MAX_USERS]:
+            found = read_config(await self._small(plan, config))
+            if found and len(diff_ids := [*dict.fromkeys(found.layers)]) == len(layers):
+                stated.add(diff_ids[layers.index(layer)])
+        return tuple(map(version_of, sorted(stated - {layer, *UBIQUITOUS})))
 
     async def _new_kind(self, plan: Overlay, step: StopStep, manifest: bytes) -> Kind | None:
         """None if its entries are right as they are, or if it cannot be read."""

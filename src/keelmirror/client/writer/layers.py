@@ -14,7 +14,7 @@ from keelmirror.ecosystems.generic import UBIQUITOUS
 from keelmirror.ecosystems.linked import in_any_compression, version_of
 from keelmirror.errors import KeelError
 from keelmirror.wire.queries import UNPACKED, UpstreamQuery
-from keelmirror.wire.writes import Outcome, Stop, Unread
+from keelmirror.wire.writes import MAX_REASON, Outcome, Stop, Unread
 
 SECONDS = 900  # for all of a command's layers. Their own stops are saved by then
 
@@ -33,7 +33,7 @@ async def stop_other_compressions(
             return
         if unpacked not in UBIQUITOUS:
             op = replace(ops[layer.position], seen=ops[layer.position].seen or saved_at)
-            has_prefixes = replace(layer, kind="prefixes") in outcome.unread_bytes
+            has_prefixes = Unread(layer.position, "prefixes", layer.digest) in outcome.unread_bytes
             if op.action == "revoke" and not (has_prefixes or layer.position in outcome.awaiting):
                 op = replace(op, target=version_of(in_any_compression(unpacked)))
             else:
@@ -51,4 +51,16 @@ async def stop_other_compressions(
             for layer in [it for it in outcome.unread_bytes if it.kind == "layer"]:
                 with suppress(KeelError):
                     await reach(layer)
+    for layer in [it for it in outcome.unread_bytes if it.stated]:
+        with suppress(KeelError):
+            outcome = await _hold_stated(writer, ops[layer.position], layer, outcome)
     return outcome
+
+
+async def _hold_stated(writer: Writer, op: Stop, layer: Unread, outcome: Outcome) -> Outcome:
+    """Only held, since a publisher could state the diff ID of a layer that everybody needs."""
+    reason = f"said to be {layer.digest} when unpacked: {op.reason}"[:MAX_REASON]
+    holds = [Stop("hold", it, reason, even_unknown=True) for it in layer.stated]
+    saved = await writer.write(holds, False, partial=True)
+    unread = [replace(it, held=True) if it == layer else it for it in outcome.unread_bytes]
+    return replace(outcome, version=saved.version, index=saved.index, unread_bytes=unread)

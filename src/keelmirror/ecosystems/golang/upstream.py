@@ -1,8 +1,10 @@
 """Reading another module proxy, and the checksum database through it."""
 
 import asyncio
+import json
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote, urlsplit
 
@@ -14,11 +16,13 @@ from keelmirror.ecosystems.manifest import Manifest
 from keelmirror.ecosystems.queries import Query, Upstreams
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import (
+    MALFORMED,
     AddressedUpstream,
     IndexPage,
     Remote,
     UpstreamFiles,
     pack_document,
+    seconds_of,
 )
 from keelmirror.errors import KeelError
 from keelmirror.verify.leaves import Blob
@@ -67,8 +71,17 @@ class GoProxy(AddressedUpstream):
             return []
         files = [self.remote(upstream.base, file_of(release, kind)) for kind in KINDS]
         found = await asyncio.gather(*(upstream.status(it.url) for it in files))
-        pairs = zip(files, found, strict=True)
-        return [file._replace(published=status.modified) for file, status in pairs if status]
+        dates = [(it, status.modified) for it, status in zip(files, found, strict=True) if status]
+        is_undated = found[KINDS.index(".info")] and not all(date for _, date in dates)
+        stated = await self.stated_date(upstream, release) if is_undated else 0
+        return [file._replace(published=date or stated) for file, date in dates]
+
+    async def stated_date(self, upstream: UpstreamFiles, release: Target) -> int:
+        """That of its commit."""
+        info = await upstream.read(self.usual_url(upstream.base, file_of(release, ".info")))
+        with suppress(*MALFORMED):
+            return seconds_of(json.loads(info or b"")["Time"])
+        return 0
 
     def read_archive(self, remote: Remote, path: Path) -> tuple[Blob, Manifest, list[bytes]]:
         """A proxy states no hash, so a file must at least be what its name says."""

@@ -103,26 +103,31 @@ async def _manifest(exchange: Exchange, place: Repository, reference: str) -> we
         raise
     headers = {DIGEST_HEADER: reference, "ETag": f'"{reference}"', "Cache-Control": "no-store"}
     headers["Content-Type"] = (found := read_manifest(body)).media_type
-    if found.kind is Kind.IMAGE and exchange.request.method == "GET":
+    config = b""
+    if found.kind is Kind.IMAGE:  # also for a HEAD, after which a builder may use its cache
         try:
-            await _refuse_stopped_layers(exchange, file, found.parts[0])
+            config = await _judged_config(exchange, file, found.parts[0])
         except Refused as error:
             if error.cause is Cause.UNLISTED:  # a revocation since has taken the image's blobs
                 await exchange.require(_with_digest(file))
-            raise
-    exchange.watch_image(place.project, required_digest(reference), found.runnable)
+            if exchange.request.method == "GET" or error.cause is Cause.REVOKED:
+                raise
+    exchange.watch_image(place.project, required_digest(reference), found.runnable, config)
     return web.Response(body=body, headers=headers)
 
 
-async def _refuse_stopped_layers(exchange: Exchange, manifest: Target, config: Blob) -> None:
-    """In another compression, which only its configuration shows. A pull needs that next."""
+async def _judged_config(exchange: Exchange, manifest: Target, config: Blob) -> bytes:
+    """Only that shows a stopped layer in another compression. A pull needs it next."""
+    if config.size > MAX_BYTES:
+        return b""
     file = file_by_digest(manifest, config.digest, BLOB).with_digest(config.digest)
-    if config.size <= MAX_BYTES and (found := read_config(await exchange.content(file))):
+    if found := read_config(content := await exchange.content(file)):
         look_up = partial(exchange.client.lookup, from_upstream=False)
         for stop, names in await stopped_layers(look_up, found.layers):
             if is_among(f"{OCI.name}/{manifest.project}", names):
                 reason = f"{stop.reason} (in {stop.package}, when unpacked)"
                 raise Refused([stop._replace(package=str(manifest.release), reason=reason)])
+    return content
 
 
 async def _have_read(exchange: Exchange, file: Target) -> None:

@@ -169,7 +169,9 @@ class Exchange(Protocol):
         It is `optional` if an install waits for it and can do without.
         """
 
-    def watch_image(self, repository: Target, manifest: bytes, blobs: Sequence[bytes]) -> None:
+    def watch_image(
+        self, repository: Target, manifest: bytes, blobs: Sequence[bytes], config: bytes = b""
+    ) -> None:
         """A runtime of this machine may have stored it, so its stop is to be kept on disk."""
 
     async def ping(self) -> None: ...
