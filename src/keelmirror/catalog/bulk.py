@@ -3,6 +3,7 @@
 import shutil
 import sys
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import groupby
 from operator import itemgetter
@@ -16,7 +17,13 @@ from keelmirror.catalog.backlog import split
 from keelmirror.catalog.buckets import PendingTrie, check_order, hash_of, split_pending
 from keelmirror.catalog.failures import CATALOG_FAILURES, may_be_damage
 from keelmirror.catalog.pipeline import Pipeline, Workers
-from keelmirror.catalog.store import copy_rows, make_current, new_generation, put_head
+from keelmirror.catalog.store import (
+    copy_rows,
+    make_current,
+    new_generation,
+    put_head,
+    remove_unused,
+)
 from keelmirror.catalog.tables import (
     ROW_FORMAT,
     Derived,
@@ -119,6 +126,7 @@ class Loader:
 
     def __init__(self, folder: Path, record: Record, workers: Workers | None = None) -> None:
         self._record, self._line = record, Pipeline(workers, PARTS_WITHOUT_WORKERS)
+        remove_unused(folder)  # a copy that was killed may have filled the disk
         self._generation = new_generation(folder)
         self._env, self._tables = open_tables(self._generation, sync=False)
         self._hashes: dict[int, bytes] = {}
@@ -182,7 +190,8 @@ class Loader:
         self._line.close()
         self._env.close()
         for spill in self._spills:
-            spill.close()
+            with suppress(OSError):  # its last rows may not fit, and are no longer needed
+                spill.close()
 
 
 def audit(txn: Any, tables: Tables, view: View) -> None:

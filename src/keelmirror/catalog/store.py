@@ -64,6 +64,7 @@ from keelmirror.verify.records import Changes, Record, decode_delta
 DAMAGED = "damaged"
 KEPT_VERSIONS = 20_000
 KEPT_DELTA_BYTES = 256 << 20
+PINNED_PAGES = 256  # that the last few commits have freed
 UPGRADE_ROWS = 10_000
 LOCK_FILE_BYTES = 68 << 10  # a header, and 64 bytes for each of 1,024 readers
 _COLLISION_TAG = Collision.__struct_config__.tag
@@ -92,10 +93,16 @@ def make_current(generation: Path) -> None:
     link.symlink_to(generation.name)
     link.replace(folder / "current")
     sync_folder(folder)
-    for other in folder.glob("generation-*"):
-        if other != generation:
-            shutil.rmtree(other)
+    remove_unused(folder)
     keep_room(generation / "data.mdb")
+
+
+def remove_unused(folder: Path) -> None:
+    """Without a link that says which generation is in use, none is removed."""
+    if (link := folder / "current").is_symlink() and link.is_dir():
+        for other in folder.glob("generation-*"):
+            if not other.samefile(link):
+                shutil.rmtree(other)
 
 
 def relink(folder: Path) -> None:
@@ -250,6 +257,21 @@ class Catalog:
         view = self.view()
         self._env.reader_check()  # a killed reader would keep every old page from being reused
         return Draft(self._env.begin(write=True), self._tables, view, self.data)
+
+    def room(self) -> tuple[int, int]:
+        """The bytes that it can grow by on a full disk, and those that a commit may have to copy.
+
+        Only some of LMDB's free pages count, since readers and the last commits keep them from use.
+        """
+        self.view()
+        with self._env.begin() as txn:
+            stats = [txn.stat(table) for table in self._tables]
+        pages = [it["branch_pages"] + it["leaf_pages"] + it["overflow_pages"] for it in stats]
+        page, file = stats[0]["psize"], self.data.stat()
+        free = max(self._env.info()["last_pgno"] - sum(pages) - PINNED_PAGES, 0)
+        appended = pages[Tables._fields.index("deltas")]
+        spare = max(512 * file.st_blocks - file.st_size, 0) + free * page // 2
+        return spare, (sum(pages) - appended + len(pages)) * page
 
     def close(self) -> None:
         self._view = None
