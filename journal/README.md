@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [recovery-without-a-person](recovery-without-a-person.md): A marker in `/dev/shm` shows that a disk is current.
 - [missed-time](missed-time.md): A replica whose machine was paused recovers as after a restart.
 - [stepped-clocks](stepped-clocks.md): Clocks that are all put right are told from missed time.
+- [room-for-an-entry](room-for-an-entry.md): The leader proposes nothing that a majority has no room for.
 - [origin-bytes](origin-bytes.md): A publish's bytes travel beside the log.
 - [dialback-between-replicas](dialback-between-replicas.md): Replicas confirm each other at their listed addresses.
 - [routing-around-cut-links](routing-around-cut-links.md): Replicas relay for each other, and move the lead to a central one.

@@ -7,3 +7,4 @@
 - **Cost:** Not measured.
 - **Test:** tests/faults/test_hindered_writes.py::test_a_leader_whose_store_of_files_hangs_gives_way
 - **Attempt to break:** An independent tester read the change and ran its script, and tried no other input.
+- **Since:** [Slow replicas](../slow-replicas.md) still lists it as open, but is older than this fix. The script that first showed it passes on 0.6.1.

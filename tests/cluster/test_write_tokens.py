@@ -311,6 +311,18 @@ def test_a_replica_that_missed_a_move_makes_a_majority_with_the_new_one(make_clu
     publish(cluster, [upload("lib")])
 
 
+def test_a_replica_that_missed_two_moves_makes_a_majority_with_the_new_ones(make_cluster):
+    cluster = make_cluster(authorities=5, mirrors=1)
+    miss_a_move(cluster, late := "authority-4")
+    admin(cluster, "replace-replica", "authority-1", "--url", cluster.spare_url())
+    version = status(cluster, cluster.leader())["version"]
+    for name in ("authority-0", "authority-1", "mirror-0"):
+        eventually(lambda name=name: status(cluster, name).get("version", 0) >= version)
+    cluster.kill("authority-2", "authority-3")
+    cluster.resume(late)
+    publish(cluster, [upload("lib")])
+
+
 def test_followers_that_reach_only_the_leader_make_a_majority(make_cluster):
     """Each large entry takes a new call from every follower."""
     cluster = make_cluster(authorities=5, mirrors=1)

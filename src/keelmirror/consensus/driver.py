@@ -183,6 +183,10 @@ class ReplicatedLog:
     def warning(self) -> str | None:
         return self._store.warning or self._store.lasting_warning
 
+    def spare_bytes(self) -> int:
+        """For entries, on a full disk."""
+        return self._store.spare
+
     def dates(self) -> list[int]:
         """Of the committed entries that the log still has, in its order."""
         if not self._replica:

@@ -17,6 +17,7 @@ from keelmirror.errors import Damaged, KeelError
 
 FORMAT = 1
 FREE_BYTES = 768 << 10  # in the main file. The 10,000 beats that a log keeps take less
+MOST_FREE_BYTES = 4 << 20  # to which that grows with the entries
 JOURNAL_PAGES = 200  # after which it is used again from its start, well within its room
 ALONE = "There is no other replica: run `keel repair`, and restore a backup only if that fails"
 NO_LASTING_MARKER = (
@@ -49,6 +50,7 @@ class LogStore:
         self._applied: Position | None = None  # if the marker says
         self._has_saved = False  # since it was opened, and the last time without an error
         self.warning: str | None = None
+        self.spare = 0  # the bytes of its free pages
         self._db: sqlite3.Connection | None = None
 
     def load(self, replicas: int) -> tuple[Header, list[LogEntry]]:
@@ -153,15 +155,20 @@ class LogStore:
     def keep_free_pages(self) -> None:
         """For a full disk. Blocks past the file's end would not do: each checkpoint frees them."""
         assert self._db
-        query = "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
+        query = (
+            "SELECT freelist_count * page_size, (page_count - freelist_count) * page_size"
+            " FROM pragma_freelist_count, pragma_page_count, pragma_page_size"
+        )
         with suppress(sqlite3.OperationalError):
-            is_short = self._db.execute(query).fetchall()[0][0] < FREE_BYTES // 2
+            [(self.spare, used)] = self._db.execute(query).fetchall()
+            wanted = min(max(used, FREE_BYTES), MOST_FREE_BYTES)
             # They pass through the journal, and must not take its room.
-            if is_short and shutil.disk_usage(self._path).free > 4 * FREE_BYTES:
+            if self.spare < wanted // 2 and shutil.disk_usage(self._path).free > 4 * wanted:
                 self._db.executescript(
-                    f"CREATE TABLE IF NOT EXISTS room AS SELECT zeroblob({FREE_BYTES});"
+                    f"CREATE TABLE IF NOT EXISTS room AS SELECT zeroblob({wanted});"
                     " PRAGMA wal_checkpoint; DROP TABLE room"
                 )
+                self.spare = wanted
 
     def close(self) -> None:
         if self._db:

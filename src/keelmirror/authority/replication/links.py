@@ -17,6 +17,7 @@ from aiohttp import web
 
 from keelmirror.authority.replication.dialback import UNKNOWN_HERE, UNKNOWN_THERE
 from keelmirror.authority.replication.replacements import proved_replacements
+from keelmirror.authority.replication.room import Room
 from keelmirror.config import Peer
 from keelmirror.consensus.messages import decode, subject
 from keelmirror.consensus.settings import ReplicaSettings
@@ -25,6 +26,7 @@ from keelmirror.node.membership import MEMBERSHIP, Replacements
 from keelmirror.node.server import GRANT, reply, start_stream
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import FORMAT, PREVIOUS_FORMAT
+from keelmirror.wire import messages
 from keelmirror.wire.calls import NODE_FAILURES, HttpError, describe
 from keelmirror.wire.frames import END, frame, read_frames
 from keelmirror.wire.http import Caller
@@ -35,8 +37,9 @@ log = logging.getLogger(__name__)
 LINK = "/v1/link/"  # GET, with the listener's number; frames without end
 LARGE = "/v1/large/"  # GET, likewise; frames: ALIVE..., one LOG, END
 READS = "reads"  # in the query of LINK: the latest format of the catalog that the listener knows
-LOG, SIGNED, GUARD, ALIVE = b"LSGK"
-LIMITS = {LOG: 80 << 20, SIGNED: 1 << 10, GUARD: 2 << 20, ALIVE: 0, END: 0}
+WANTS_ROOM = "room"  # likewise: the listener reads ROOM, which release 0.6.0 would refuse
+LOG, SIGNED, GUARD, ALIVE, ROOM = b"LSGKR"
+LIMITS = {LOG: 80 << 20, SIGNED: 1 << 10, GUARD: 2 << 20, ALIVE: 0, ROOM: 1 << 10, END: 0}
 
 QUEUED_FRAMES = 256
 QUEUED_BYTES = 16 << 20
@@ -134,6 +137,8 @@ class Links:
         self._large = {peer: _LargeOutbox() for peer in settings.peers}
         self._troubles: dict[int, str] = {}
         self._has_asked = asyncio.Event()
+        self.own_room: Callable[[], Room | None] = lambda: None
+        self._rooms: dict[int, Room] = {}
 
     def send(self, peer: int, kind: int, content: bytes) -> None:
         self._outboxes[peer].add(frame(kind, content))
@@ -163,6 +168,10 @@ class Links:
         """Of the peers that are in touch."""
         return sum(it.heard.is_set() and it.reads >= format for it in self._outboxes.values())
 
+    def rooms(self, own: Room) -> list[Room]:
+        """Of the peers that are in touch. One that does not say is taken to have as much."""
+        return [self._rooms.get(peer, own) for peer, it in self._troubles.items() if not it]
+
     def broadcast(self, kind: int, content: bytes) -> None:
         for peer in self._outboxes:
             self.send(peer, kind, content)
@@ -185,8 +194,12 @@ class Links:
         outbox.heard.set()
         try:
             response = await start_stream(request)
+            told = None
             while outbox.listener is request:
-                await response.write(outbox.take() or frame(ALIVE))
+                data = outbox.take() or frame(ALIVE)
+                if WANTS_ROOM in request.query and told != (told := self.own_room()) and told:
+                    data = frame(ROOM, messages.encode(told)) + data
+                await response.write(data)
                 await _wait_briefly(outbox.filled)
         finally:
             if outbox.listener is request:
@@ -229,7 +242,8 @@ class Links:
                 await self._learn(
                     self._caller.call(url, MEMBERSHIP, None, Replacements, patience=PATIENCE)
                 )
-            if self._outboxes and not heard and (mirror := next(mirrors, None)):
+            # The peers that it hears may have missed as much.
+            if self._outboxes and (mirror := next(mirrors, None)):
                 await self._learn(
                     proved_replacements(self._signed_catalog, self._caller, mirror.url, PATIENCE)
                 )
@@ -281,11 +295,17 @@ class Links:
             self._troubles[peer] = ""
             handler(content)
 
-        noting = {kind: partial(heard, it) for kind, it in {**handlers, ALIVE: _ignore}.items()}
+        def note_room(content: bytes) -> None:
+            self._rooms[peer] = messages.decode(content, Room)
+
+        every = {**handlers, ALIVE: _ignore, ROOM: note_room}
+        noting = {kind: partial(heard, it) for kind, it in every.items()}
+        path = f"{LINK}{self._me}?{READS}={FORMAT}&{WANTS_ROOM}=1"
         while True:
+            self._rooms.pop(peer, None)
             try:
                 async with self._pool.on_route(peer):
-                    await self._receive(peer, f"{LINK}{self._me}?{READS}={FORMAT}", noting)
+                    await self._receive(peer, path, noting)
             except NODE_FAILURES as error:
                 if self._troubles.get(peer) == "":
                     name = self._config.authorities[peer].name

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import lmdb
 
+from keelmirror.authority.replication import room
 from keelmirror.authority.replication.alarm import Alarm, AlarmCause
 from keelmirror.authority.replication.epochs import Epochs, is_merging
 from keelmirror.authority.replication.links import SIGNED, Links
@@ -99,6 +100,21 @@ class Member:
         self.recent_versions = self._machine.recent_versions
         self.log = self._new_log()
         self._interruption: asyncio.Future[None] | None = None  # until it first takes part
+        self._room: tuple[float, room.Room] | None = None  # and when it was measured
+        links.own_room = self._own_room
+
+    def _own_room(self) -> room.Room | None:
+        catalog, now = self.catalog_writer.catalog, time.monotonic()
+        with suppress(Damaged, lmdb.Error, OSError):  # which applying an entry meets too
+            when, known = self._room or (0, None)
+            if not known or known.version != catalog.view().version or now > when + LOOK_SECONDS:
+                self._room = now, room.measure(catalog, self.log.spare_bytes())
+        return self._room[1] if self._room else None
+
+    def _headroom(self) -> room.Headroom | None:
+        own = self._own_room()
+        majority = self.settings.majority
+        return room.of_majority(own, self._links.rooms(own), majority) if own else None
 
     def status(self) -> LogStatus:
         if self.epochs.proposes:
@@ -249,7 +265,11 @@ class Member:
         while True:
             after = await self.log.wait_ready()
             self.sequencer = Sequencer(
-                self.catalog_writer, self.log, after.term, self._is_majority_upgraded
+                self.catalog_writer,
+                self.log,
+                after.term,
+                self._is_majority_upgraded,
+                self._headroom,
             )
             try:
                 with catalog_trouble():

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
+from keelmirror.authority.replication.room import AMPLE, NO_ROOM, Headroom
 from keelmirror.authority.rules import deferral, migration, privacy, restricting, staged_publishes
 from keelmirror.authority.rules.auditing import AuditLog
 from keelmirror.authority.rules.deferral import Deferral
@@ -43,6 +44,10 @@ class Deposed(KeelError):
     """This replica does not lead, or has stopped leading."""
 
 
+def _tell_nobody() -> None:
+    pass
+
+
 @dataclass(eq=False)
 class WriteJob:
     """Steps on their way into the log. With none, it only waits for an entry to commit."""
@@ -50,7 +55,7 @@ class WriteJob:
     steps: Sequence[Step] = ()
     # Whether the bytes of its files are safe, if it goes into the entry with this index.
     backed: Callable[[int], bool] = lambda index: True
-    advanced: Callable[[], None] = lambda: None
+    advanced: Callable[[], None] = _tell_nobody
     who: str = ""  # the name of its token, for the audit log
     write: bytes = b""  # its ticket's id, if its progress is to be kept. Each op is then one step
     burst: object = None  # the same for revocations that came together, and share their audit lines
@@ -78,6 +83,19 @@ class WriteJob:
     def finished(self) -> bool:
         return self.stepped and (self.deferral is None or self.deferral.finished)
 
+    @property
+    def may_be_rejected(self) -> bool:
+        """For lack of room. The leader's own work waits, and so does a publish that has begun."""
+        return bool(self.who) and self.advanced is not _tell_nobody and not self.reservation
+
+    def can_go(self, room: Headroom | None) -> bool:
+        """Whether the next entry may take a part of it, or show that there is no room."""
+        if room is None or self.finished:
+            return self.finished
+        if self.deferral and self.version and self.stepped:  # half a revocation helps nobody
+            return room.fits(*self.deferral.next_size())
+        return self.may_be_rejected or room.files > 0
+
 
 class Sequencer:
     def __init__(
@@ -86,8 +104,9 @@ class Sequencer:
         log: ReplicatedLog,
         term: int,
         is_majority_upgraded: Callable[[], bool] = lambda: True,
+        headroom: Callable[[], Headroom | None] = lambda: AMPLE,
     ) -> None:
-        self.is_majority_upgraded = is_majority_upgraded
+        self.is_majority_upgraded, self._headroom = is_majority_upgraded, headroom
         self.signed_catalog, self.log, self.term = signed_catalog, log, term
         self._urgent: dict[WriteJob, asyncio.Event] = {}
         self._others: dict[WriteJob, asyncio.Event] = {}
@@ -204,10 +223,10 @@ class Sequencer:
                     if self._reservations.has_interrupted and not finishing:
                         left = self._reservations.take_abandoned(self.plan())
                         finishing = asyncio.create_task(self._finish(left)) if left else None
-                    has_work = self._may_store() or restricting.has_work(self.signed_catalog.view())
-                    if self._urgent or self._others or loop.time() >= due or has_work:
+                    room = self._headroom()
+                    if loop.time() >= due or self._has_work(room):
                         due = loop.time() + period
-                        await self._append(after)
+                        await self._append(after, room)
                         continue
                     self._arrived.clear()
                     with suppress(TimeoutError):
@@ -236,6 +255,12 @@ class Sequencer:
     def put_off_storing(self, seconds: float = STORING_GAP) -> None:
         self._store_after = max(self._store_after, time.monotonic() + seconds)
 
+    def _has_work(self, room: Headroom | None) -> bool:
+        if any(job.can_go(room) for queue in (self._urgent, self._others) for job in queue):
+            return True
+        view = self.signed_catalog.view()
+        return bool(room and room.is_ample) and (self._may_store() or restricting.has_work(view))
+
     def _may_store(self) -> bool:
         return (
             time.monotonic() >= self._store_after
@@ -249,40 +274,44 @@ class Sequencer:
         deferrals = (job.deferral for job in self._others if job.deferral)
         return privacy.has_names(plan) or any(it.has_entries for it in deferrals)
 
-    async def _append(self, after: Position) -> None:
-        plan, index = self.plan(), after.index + 1
+    async def _append(self, after: Position, room: Headroom | None = AMPLE) -> None:
+        plan, index, is_ample = self.plan(), after.index + 1, bool(room and room.is_ample)
         included: list[tuple[WriteJob, dict[WriteJob, asyncio.Event], bool]] = []
         # Urgent jobs do not wait for others' work as well, but only every second entry is theirs.
         self._urgent_alone = bool(self._urgent) and not self._urgent_alone
         queues = [self._urgent] if self._urgent_alone else [self._urgent, self._others]
         if migration.blocks_writes(plan):
-            _take_part(plan, self._upkeep)
+            if is_ample:
+                _take_part(plan, self._upkeep)
             for job in (*self._urgent, *self._others):
                 job.advanced()
             queues = []
-        if storing := len(queues) > 1 and self._may_store():
+        if storing := len(queues) > 1 and is_ample and self._may_store():
             deferral.store_pending(plan)
         if queues and self._needs_secret(plan):
             privacy.make_secret(plan)
         logs: dict[object, AuditLog] = {}
         self._reservations.expire(plan)
-        while self._later and queues:
+        while self._later and queues and is_ample:
             names, value = self._later.popitem()
             if plan.setting(*names) != value:
                 plan.put_setting(*names, value)
         for queue in queues:
             full = plan.files + ENTRY_FILES
             for job in queue:
-                if plan.files >= full:
+                # Where room is short, each job is judged by what the last one has left.
+                if plan.files >= full or (not is_ample and plan.files):
                     break
+                if not job.can_go(room):
+                    continue
                 ready = job.backed(index) and not self._is_blocked(job)
                 if ready:
-                    _take_part(plan, job, logs)
+                    _take_part(plan, job, logs, room or AMPLE)
                 done = not ready or job.needs_reservation or job.problem is not None or job.finished
                 included.append((job, queue, done))
         for log in logs.values():
             log.save()
-        restricting.complete(plan, urgent=self._urgent_alone)
+        restricting.complete(plan, urgent=self._urgent_alone or not is_ample)
         lifetime = beats.lifetime_ms(self.signed_catalog.config.max_age)
         delta = encode_delta(plan.changes) if plan.changes else b""
         payload = Payload(plan.format, lifetime, delta)
@@ -300,7 +329,12 @@ class Sequencer:
                 self._others[job] = waiter
 
 
-def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | None = None) -> None:
+def _take_part(
+    plan: DeltaPlan,
+    job: WriteJob,
+    logs: dict[object, AuditLog] | None = None,
+    room: Headroom = AMPLE,
+) -> None:
     """Add a job's next steps to a plan: all that fit, or none if one of them has a problem.
 
     What it does in a burst is left in `logs`, for the caller to save.
@@ -310,8 +344,13 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
         job.rest = plan.left_over()
     if job.deferral and (steps := job.deferral.overtaken(plan)):
         job.steps = [*job.steps, *steps]
-    start = job.taken
-    changed, leaves, full = job.tally.changed, job.tally.leaves, plan.files + ENTRY_FILES
+    if job.deferral and not (job.version or room.fits(*job.deferral.size())):
+        job.problem = OpProblem(0, "rejected", NO_ROOM)
+        return
+    start, changed, leaves = job.taken, job.tally.changed, job.tally.leaves
+    is_divided = not job.may_be_rejected or job.part_seconds < math.inf  # as deleting is
+    full = plan.files + (max(room.files, 1) if is_divided else ENTRY_FILES)
+    is_tried = job.may_be_rejected and not (room.is_ample or job.deferral)
     deadline = time.monotonic() + job.part_seconds
     plan.begin(job.tally)
     log = AuditLog(plan, job.who)
@@ -337,6 +376,9 @@ def _take_part(plan: DeltaPlan, job: WriteJob, logs: dict[object, AuditLog] | No
                 break  # or the next step's objection would undo it, and leave a stop half saved
             if time.monotonic() >= deadline:
                 break
+        size = len(encode_delta(plan.changes)) if is_tried else 0
+        if is_tried and not room.fits(len(plan.changes), size, is_whole=job.stepped and not start):
+            job.problem = OpProblem(min(start, len(job.steps) - 1), "rejected", NO_ROOM)
     except Objection as objection:
         job.problem = OpProblem(job.taken, objection.kind, str(objection))
     if job.whole and not (job.problem or job.reservation) and job.taken < len(job.steps):

@@ -101,6 +101,16 @@ class Deferral:
     def __contains__(self, position: int) -> bool:
         return position in self.waiting or position in self.done
 
+    def size(self) -> tuple[int, int]:
+        """About how many leaves are left to change, and the bytes of their deltas."""
+        leaves = len(self.waiting) * (4 if self.has_entries else 1)
+        return leaves, leaves * (ROW_BYTES + KEY_BYTES + len(self._ops[0].reason))
+
+    def next_size(self) -> tuple[int, int]:
+        """The same, for one part."""
+        leaves, size = self.size()
+        return leaves, min(size, PART_BYTES * 3 // 2)
+
     def overtaken(self, plan: Overlay) -> list[Step]:
         """Call it before each part."""
         positions: set[int] = set()

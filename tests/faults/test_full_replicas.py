@@ -1,0 +1,63 @@
+"""Every replica's disk is full, and installs and small revocations go on."""
+
+import os
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from keelmirror.errors import KeelError
+from tests.faults.test_disks import move_to
+from tests.support import authority
+from tests.support.cluster import eventually
+
+
+def digests(count):
+    return [authority.revoke(f"sha256:{os.urandom(32).hex()}") for _ in range(count)]
+
+
+def on_small_disks(cluster, small_disk):
+    disks = []
+    for name in cluster.names("authority"):
+        disks.append(move_to(cluster, name, small_disk))
+        authority.healthy(cluster, name)
+    return disks
+
+
+@pytest.mark.parametrize("count", [4500, 20_000])
+def test_a_revocation_that_does_not_fit_is_rejected_and_beats_go_on(
+    make_cluster, small_disk, count
+):
+    cluster = make_cluster(authorities=3, mirrors=1, max_age=30)
+    authority.publish(cluster, [authority.upload("bad"), authority.upload("good")])
+    large = digests(count)
+    with ExitStack() as stack:
+        for disk in on_small_disks(cluster, small_disk):
+            stack.enter_context(disk.full())
+        with pytest.raises(KeelError, match="no room"):
+            for _ in range(10):
+                authority.write(cluster, *large)
+                large = digests(count)
+        cluster.revoke("pkg:pypi/bad@1.0", "--timeout", "120")
+        cluster.keel("fetch", "pkg:pypi/bad@1.0", "--to", "out", code=3)
+        cluster.keel("fetch", "pkg:pypi/good@1.0", "--to", "out")
+
+    def is_saved():
+        with suppress(KeelError):
+            return authority.write(cluster, *large)
+
+    eventually(is_saved)
+
+
+def test_files_leave_a_share_of_each_replicas_disk(make_cluster, small_disk):
+    """Only the followers' disks are small, so the leader's own room says nothing."""
+    cluster = make_cluster(authorities=3, mirrors=1, max_age=30)
+    disks = [move_to(cluster, name, small_disk) for name in cluster.names("authority")[1:]]
+    for size in (8 << 20, 1 << 20):
+        with suppress(KeelError):
+            for number in range(100):
+                file = authority.upload(f"big{size}-{number}", size=size)
+                authority.publish(cluster, [file], timeout=15)
+    for disk in disks:
+        room = os.statvfs(disk.path)
+        assert 4 << 20 < room.f_bavail * room.f_frsize < 16 << 20
+    authority.write(cluster, *digests(1000))
