@@ -3,13 +3,14 @@
 import heapq
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Set
 from itertools import groupby
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from keelmirror.catalog.view import View
+from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.node.restrictions import view_for
 from keelmirror.node.series import and_builds, standing_for
@@ -51,12 +52,12 @@ async def serve_log(signed_catalog: SignedCatalog, request: web.Request) -> web.
 
 async def read_log(view: View, ask: LogAsk) -> LogPage:
     page, pace, end = LogPage(view.version, []), TimeSlicer(), time.monotonic() + PAGE_SECONDS
-    targets = [
-        it
-        for each in read_targets(ask.targets)
-        for it in (*await and_builds(view, each), *await standing_for(view, each))
-    ]
-    prefixes = _prefixes(view, targets)
+    targets = _Targets()
+    for each in read_targets(ask.targets):
+        for it in (*await and_builds(view, each), *await standing_for(view, each)):
+            targets.add(view, it)
+        if pace.due():
+            await pace.rest()
     runs = [view.acts(action, ask.before) for action in set(ask.actions) or {""}]
     for position, rows in groupby(heapq.merge(*runs, reverse=True), lambda row: row[0]):
         # One position has one event, unless `keel repair` has joined two histories.
@@ -64,8 +65,10 @@ async def read_log(view: View, ask: LogAsk) -> LogPage:
         for event in (leaf for _, key in rows for leaf in view.at(key)):
             if isinstance(event, AuditEvent) and _matches(event, ask):
                 head = event.version, event.time, event.who, event.action, event.detail
-                if changed := changed_by(view, event, targets, prefixes):
+                if changed := changed_by(view, event, targets):
                     events[head] += changed
+            if pace.due():
+                await pace.rest()
         for head, changed in events.items():
             subjects = sorted(subject_at(view, it) for it in changed[: ask.subjects])
             page.events.append(Event(*head, len(changed), subjects))
@@ -95,16 +98,42 @@ def _matches(act: AuditEvent, ask: LogAsk) -> bool:
     return ask.since <= act.time <= (ask.until or act.time)
 
 
-def _prefixes(view: View, targets: Iterable[Target]) -> set[bytes]:
-    """Of the keys of these targets' files, and of the versions and projects that hold them."""
-    prefixes: set[bytes] = set()
-    for target in targets:
-        prefixes.add(prefix := target.prefix)
+def _names(target: Target) -> tuple[str, ...]:
+    """Its project's, its version's and its file's, as far as it has them."""
+    names = target.ecosystem, target.project
+    if target.version is None:
+        return names
+    release = *names, ecosystem(target.ecosystem).release_id(target.version)
+    return release if target.filename is None else (*release, target.filename)
+
+
+class _Targets:
+    """Indexed, so that a leaf is compared only with the few that may concern it."""
+
+    def __init__(self) -> None:
+        # Of the keys of their files, and of the versions and projects that hold them.
+        self.prefixes: set[bytes] = set()
+        self._own: dict[object, Target] = {}  # by digest, and by names
+        self._within: dict[object, Target] = {}  # one for each version and project
+
+    def add(self, view: View, target: Target) -> None:
+        self.prefixes.add(prefix := target.prefix)
         if target.digest:
-            prefixes.update(key for key, _ in view.entries_of(target.digest))
+            self.prefixes.update(key for key, _ in view.entries_of(target.digest))
+            self._own[target.digest, bool(target.project)] = target
         else:
-            prefixes.update(own_key(prefix[:length]) for length in (PROJECT_BYTES, RELEASE_BYTES))
-    return prefixes
+            self.prefixes.update(own_key(prefix[:it]) for it in (PROJECT_BYTES, RELEASE_BYTES))
+        if target.project:
+            self._own[names := _names(target)] = target
+            self._within[names[:2]] = self._within[names[:3]] = target
+
+    def bear_on(self, leaf: Leaf) -> bool:
+        digest = getattr(leaf, "digest", None)
+        found = [self._own.get((digest, is_named)) for is_named in (False, True)]
+        if isinstance(leaf, Entry | Release | Project):
+            names = _names(Target.of(leaf))
+            found += [self._within.get(names), *(self._own.get(names[:it]) for it in (2, 3, 4))]
+        return any(it.concerns(leaf) or it.includes(leaf) for it in found if it)
 
 
 def _keys(act: AuditEvent, prefixes: Set[bytes]) -> list[bytes]:
@@ -116,31 +145,22 @@ def _keys(act: AuditEvent, prefixes: Set[bytes]) -> list[bytes]:
     return [k for k in keys if not prefixes.isdisjoint((k, k[:PROJECT_BYTES], k[:RELEASE_BYTES]))]
 
 
-def changed_by(
-    view: View,
-    event: AuditEvent,
-    targets: Sequence[Target] = (),
-    prefixes: Set[bytes] = frozenset(),
-) -> list[bytes | str]:
+def changed_by(view: View, event: AuditEvent, targets: _Targets | None = None) -> list[bytes | str]:
     """The keys and names of what an event changed, as far as it bears on some targets."""
-    keys = _keys(event, prefixes)
-    if not targets:
+    keys = _keys(event, targets.prefixes if targets else set())
+    if not (targets and targets.prefixes):
         changed: list[bytes | str] = [*keys, *event.subjects]
         return [*filter(view.shows, changed)] if view.restrictions else changed
     named = [leaf for name in event.subjects for leaf in _leaves_named(view, name)]
     return [
-        *(key for key in keys if any(_bears_on(leaf, targets) for leaf in view.at(key)[:1])),
-        *(subject(leaf) for leaf in named if _bears_on(leaf, targets)),
+        *(key for key in keys if any(map(targets.bear_on, view.at(key)[:1]))),
+        *(subject(leaf) for leaf in named if targets.bear_on(leaf)),
     ]
 
 
 def _leaves_named(view: View, name: str) -> list[Leaf]:
     key = own_key(parse_target(name).prefix) if name.startswith(("pkg:", "sha256:")) else b""
     return [leaf for leaf in view.at(key) if subject(leaf) == name] if key else []
-
-
-def _bears_on(leaf: Leaf, targets: Sequence[Target]) -> bool:
-    return any(target.concerns(leaf) or target.includes(leaf) for target in targets)
 
 
 def subject_at(view: View, key: bytes | str) -> str:
