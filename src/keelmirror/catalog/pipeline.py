@@ -8,10 +8,11 @@ from contextlib import suppress
 Workers = Callable[[], Executor | None]
 Job = Callable[[], bytes]
 AHEAD = 12  # jobs whose results may be in memory
+PATIENCE = 10  # seconds, for one result. A job takes a fraction of one
 
 
 class Pipeline:
-    """Without workers, or once one has died, it does the jobs itself."""
+    """Without workers, or once one has died or stalled, it does the jobs itself."""
 
     def __init__(self, workers: Workers | None, jobs_without: int) -> None:
         """They are started only if the first stage has more than so many jobs."""
@@ -37,10 +38,13 @@ class Pipeline:
         while len(self._line) > count:
             job, result, use = self._line.popleft()
             data = None
-            with suppress(BrokenExecutor):
-                data = result.result() if result else None
+            try:
+                data = result.result(PATIENCE) if result and self._pool else None
+            except (BrokenExecutor, TimeoutError):  # a pool waits for ever for half a result
+                self.close()
             use(job() if data is None else data)
 
     def close(self) -> None:
         if self._pool:
             self._pool.shutdown(wait=False, cancel_futures=True)
+        self._pool = None

@@ -54,8 +54,18 @@ def process_pool(most: int) -> "ProcessPoolExecutor":
     from concurrent.futures import ProcessPoolExecutor
     from multiprocessing import get_context
 
+    class Pool(ProcessPoolExecutor):
+        def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+            """Without `wait`, a frozen worker or half a result must not hold up the exit."""
+            workers, results = self._processes, self._result_queue
+            super().shutdown(wait, cancel_futures=cancel_futures)
+            if results and not wait:
+                for worker in [*workers.values()]:
+                    worker.kill()
+                results._writer.close()  # type: ignore[attr-defined]  # ends the pool's reading
+
     count = min(most, len(os.sched_getaffinity(0)))
-    return ProcessPoolExecutor(count, get_context("spawn"), _start_worker)
+    return Pool(count, get_context("spawn"), _start_worker)
 
 
 def _start_worker() -> None:
