@@ -6,7 +6,9 @@ from types import SimpleNamespace
 import pytest
 
 from keelmirror.blobs.store import DiskTrouble
+from keelmirror.node import guarded_blobs
 from keelmirror.node.guarded_blobs import GuardedBlobStore
+from keelmirror.verify.leaves import Tombstone, tombstone_key
 from tests.support.catalogs import entry, new_catalog, write
 
 
@@ -27,3 +29,17 @@ async def test_a_full_disks_error_holds_no_view_however_long_it_is_kept(tmp_path
     assert view() is catalog.view()
     write(catalog, entry("demo", "2"))
     assert raised.tb and view() is None
+
+
+async def test_an_erasure_that_fails_does_not_spare_later_ones(tmp_path, monkeypatch):
+    def erase(digests):
+        erased.update(digests)
+        full_disk()
+
+    monkeypatch.setattr(guarded_blobs, "ERASE_BATCH", 2)
+    erased, digests = set(), {bytes([it]) * 32 for it in range(7)}
+    catalog = new_catalog(tmp_path, {tombstone_key(it): Tombstone(it, "malware") for it in digests})
+    node = SimpleNamespace(view=catalog.view, config=SimpleNamespace(max_age=90))
+    with pytest.raises(DiskTrouble):
+        await GuardedBlobStore(node, SimpleNamespace(erase=erase)).erase_revoked()
+    assert erased == digests

@@ -192,14 +192,19 @@ class GuardedBlobStore:
         again, self._again = self._again, []
         self._erased_version = min([self._erased_version, *again])
         version, revoked = view().version, list(view().tombstones(self._erased_version))
-        before = self._waited
+        before, trouble = self._waited, None
         for first in range(0, len(revoked), ERASE_BATCH):
             await self._outwait_flood()
             batch = list(filter(view().tombstone, revoked[first : first + ERASE_BATCH]))
             # A replica leaves those to its collector, as in `_erase_strays`.
             unused = [] if State.HELD in self._states else _unused_parts(view(), batch)
-            await self.erase(batch + unused)
+            try:
+                await self.erase(batch + unused)
+            except DiskTrouble as error:  # a full disk's index fails, and the bytes still go
+                trouble = error
             self.cut()
+        if trouble:
+            raise trouble
         self._erased_version, self._waited = version, self._waited - before
 
     def erase_again(self, after_version: int) -> None:
