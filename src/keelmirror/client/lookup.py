@@ -184,7 +184,14 @@ class Lookup:
         left = max(self._deadline() - time.monotonic(), BRIEFLY * absent)
         seconds = min(max(CATCH_UP, slow), left)
         if "unlisted" in states or not self.doomed:
-            current = await self._link.catch_up(self.started, seconds, insist=absent, again=absent)
+            link, deadline = self._link, time.monotonic() + left
+            current = await link.catch_up(self.started, seconds, insist=absent, again=absent)
+            # The replicas' index has shown that a later beat exists, so the mirrors are only slow.
+            while absent and not current and link.trusted.asked_time >= self.started:
+                if (left := deadline - time.monotonic() - PUBLISH_POLL_SECONDS) <= 0:
+                    break
+                await asyncio.sleep(PUBLISH_POLL_SECONDS)
+                current = await link.catch_up(self.started, min(seconds, left), insist=True)
             self._current = current or not insist
         self.evidence.require_head()
         if self.evidence.has_old_access or not self.evidence.stands():

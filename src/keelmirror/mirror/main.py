@@ -193,14 +193,31 @@ class Mirror:
     async def _catch_up(self) -> None:
         """Reach every write saved so far. The disk may be a backup, and the clock wrong.
 
+        If that takes long, more has been saved meanwhile, so it goes again. Under steady writes
+        it stops once it no longer gains, provided that its beats are then well within their life.
+        """
+        max_age, last = self._catalog_writer.config.max_age, math.inf
+        while True:
+            asked = await self._reach_saved()
+            took = time.monotonic() - asked
+            if took < period(max_age) or last / 2 < took < max_age / 3:
+                return
+            last = took
+
+    async def _reach_saved(self) -> float:
+        """Returns the moment up to which it has every write.
+
         While no majority is in reach, it is enough to have all that this mirror had before.
         """
         catalog, index, began = self._catalog_writer, math.inf, time.monotonic()
+        asked = began
         while not catalog.beat or catalog.beat.says.index < index:
+            now = time.monotonic()
             if found := await self.time(nonce := secrets.token_bytes(NONCE_BYTES), False):
                 said = self._stamps.read(nonce, found).index
                 assert said is not None
-                index = min(index, said)  # one may be too high
+                if said <= index:  # one may be too high
+                    index, asked = said, now
                 await catalog.briefly(CATCH_UP_SECONDS, index=int(index))
             elif (
                 time.monotonic() - began > OUTAGE_SECONDS
@@ -208,9 +225,10 @@ class Mirror:
                 and self._resume()
             ):
                 log.warning("no majority of the replicas is in reach: going on from its last beat")
-                return
+                return time.monotonic()
             else:
                 await asyncio.sleep(ASK_AGAIN_SECONDS)
+        return asked
 
     def _resume(self) -> bool:
         """Take up the beat in the marker, if the catalog has its version."""

@@ -165,19 +165,21 @@ class Server:
         async def guarded(request: web.Request) -> web.StreamResponse:
             if (token := bearer_token(request)) and first:
                 await first(request)
+            if token and not (always or self.serving()):  # it may not know the token yet
+                raise web.HTTPServiceUnavailable(text=messages.CATCHING_UP)
             if (grant := self._grant(token)) is None and catch_up:
                 await catch_up()
                 grant = self._grant(token)
             if grant is None and path in messages.TELL_TIME and (identity := id_in(token)):
                 grant = grant_of(self.signed_catalog, token, identity)
                 grant = grant or self._identities.time_asker(identity)
+            if grant is None and token and self.role == "mirror" and not self.serving():
+                raise web.HTTPServiceUnavailable(text=messages.CATCHING_UP)
             if grant is None:
                 raise unauthorized()
             connection_of(request).serving()
             if scope and scope not in grant.scopes:
                 raise web.HTTPForbidden(text=f"this token lacks the scope {scope}")
-            if not (always or self.serving()):
-                raise web.HTTPServiceUnavailable(text=messages.CATCHING_UP)
             if scope == "read" and not always and self._awaits_listing():
                 raise web.HTTPServiceUnavailable(text="the leader has not listed this mirror yet")
             request[GRANT] = grant
