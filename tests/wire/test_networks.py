@@ -115,6 +115,20 @@ async def test_a_node_is_reached_through_the_proxy(names, ask, monkeypatch, sock
     assert await ask() == b"ok"
 
 
+@pytest.mark.parametrize("resets", [True, False])
+async def test_the_proxy_is_asked_behind_a_firewall_that_accepts(names, ask, monkeypatch, resets):
+    async def firewall(reader, writer):
+        await (reader.read(1) if resets else reader.read())
+
+    def look_up(host, port, *rest, **options):
+        return names(host, wall if host == HOST else port, *rest, **options)
+
+    async with http_proxy() as (port, heads), listening(firewall) as wall:
+        monkeypatch.setattr(socket, "getaddrinfo", look_up)
+        monkeypatch.setenv("HTTPS_PROXY", f"me:p%40ss@127.0.0.1:{port}")
+        assert await ask() == b"ok" and len(heads) == 1
+
+
 async def test_a_failure_names_both_ways_and_no_password(names, ask, monkeypatch):
     names.state = "down"
     async with http_proxy() as (port, heads):

@@ -15,7 +15,7 @@ import aiohappyeyeballs
 
 from keelmirror.errors import BadAnswer
 from keelmirror.wire import calls, proxies
-from keelmirror.wire.dials import Dials, note_connected
+from keelmirror.wire.dials import LOST_SECONDS, Dials, note_connected
 from keelmirror.wire.early import CONNECTING
 from keelmirror.wire.names import resolve
 from keelmirror.wire.replies import Reply
@@ -225,12 +225,15 @@ class Pool:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(NEXT_ADDRESS_SECONDS):
                         await settled.wait()
-            if is_reached:  # a busy mirror keeps callers waiting before the handshake
-                raise asyncio.CancelledError
+            # A busy mirror keeps callers waiting before the handshake. So may a firewall, for ever.
+            if is_reached:
+                await asyncio.wait([direct], timeout=LOST_SECONDS)
+                if direct.done() and not direct.exception():
+                    raise asyncio.CancelledError
             return await proxies.connect(proxy, host, port)
 
         dials = [asyncio.create_task(self._dial_by(url, it)) for it in (directly, through_proxy)]
-        dials[0].add_done_callback(lambda _: settled.set())
+        (direct := dials[0]).add_done_callback(lambda _: settled.set())
         left = set(dials)
         try:
             while left:  # only a handshake wins, since a proxy may answer for any host
