@@ -26,7 +26,8 @@ class Fleet:
         self.now, self.round_trip = now, round_trip
         self.mirrors = [Endpoint(f"mirror-{n}", f"region-{n % 3}") for n in range(12)]
         self.caller = self.hints = self
-        self.trusted = SimpleNamespace(head=None, fork=None)
+        self.trusted = SimpleNamespace(head=None, fork=None, now=lambda: now() * 1000)
+        self.lags = {}  # by mirror: since when its beats come at just over half their pace
         self.listening, self.frozen, self.without_udp = set(), set(), set()
         self.dials = self.datagrams = 0
         self.start_timing = self.known = lambda: None
@@ -39,10 +40,14 @@ class Fleet:
         self.trusted.head = SimpleNamespace(keys=1, index=index, dated=index * PERIOD * 1000)
         return self.trusted.head
 
+    def beat_of(self, place, when):
+        since = self.lags.get(place, when)
+        return int((since + (when - since) / 1.8) // PERIOD)
+
     def ask(self, places):
         def answer(place, asked):
             if place not in self.frozen | self.without_udp:
-                place.hint = Hint(1, int(asked // PERIOD), True)
+                place.hint = Hint(1, self.beat_of(place, asked), True)
                 place.hinted, place.answers_udp = asked, True
 
         self.datagrams += len(places)
@@ -55,9 +60,9 @@ class Fleet:
 
         async def readany():
             nonlocal sent
-            while place in self.frozen or self.now() // PERIOD == sent:
+            while place in self.frozen or self.beat_of(place, self.now()) == sent:
                 await asyncio.sleep(0.01)
-            return frames.frame(frames.HEAD, (sent := int(self.now() // PERIOD)).to_bytes(8))
+            return frames.frame(frames.HEAD, (sent := self.beat_of(place, self.now())).to_bytes(8))
 
         assert IS_LISTENER.get()
         self.dials += 1
@@ -117,3 +122,21 @@ def test_a_machine_whose_datagrams_stop_keeps_its_mirrors(simulate):
         assert fleet.dials == 2
 
     simulate(story)
+
+
+def test_a_young_listener_leaves_a_mirror_that_falls_behind(simulate):
+    async def story(fleet):
+        fleet.lags = dict.fromkeys(fleet.listening, fleet.now())
+        await asyncio.sleep(35)
+        assert fleet.listening - fleet.lags.keys()
+
+    simulate(story, young=True)
+
+
+def test_mirrors_that_all_fall_behind_are_kept(simulate):
+    async def story(fleet):
+        fleet.lags = dict.fromkeys(fleet.mirrors, fleet.now())
+        await asyncio.sleep(35)
+        assert fleet.dials == 1
+
+    simulate(story, young=True)

@@ -22,6 +22,7 @@ CHECK_SECONDS = 0.7  # of silence, before a mirror is asked for a hint
 ASKS, ASK_SECONDS = 4, 0.125  # it may lose some datagrams, or be far away
 WITNESSES = 2  # other mirrors that are asked too: so many near ones, and as many from anywhere
 MOVES, MOVES_SECONDS = 4, 20  # at most, for silence alone: each costs a mirror a handshake
+LAGGING_BEATS = 1  # by which mirrors may differ, since a beat takes time to spread
 YOUNG_PERIODS = 12  # a minute, for which one mirror will do
 
 
@@ -29,6 +30,7 @@ YOUNG_PERIODS = 12  # a minute, for which one mirror will do
 class _Stream:
     pushed: float  # when its mirror last did, or was called
     index: int = 0  # of that beat
+    is_late: bool = False  # that beat was old when it came, by the signed time
 
 
 class Listener:
@@ -123,13 +125,18 @@ class Listener:
                     if says.index <= stream.index or behind > patience * 1000:
                         raise BadAnswer("a mirror pushes old beats")
                     stream.index, stream.pushed = says.index, time.monotonic()
+                    stream.is_late = (link.trusted.now() or 0) - says.dated > link.period * 500
                     link.listening.add(place)
                     link.start_timing()  # so that no outage finds an idle machine without the time
 
     async def _until_useless(self, place: Endpoint, stream: _Stream) -> None:
         self._link.hints.ask([place])  # to learn whether datagrams get through
-        pause = CHECK_SECONDS
+        pause, compared = CHECK_SECONDS, -math.inf
         while True:
+            if stream.is_late and time.monotonic() > compared + self._link.period / 2:
+                compared = time.monotonic()
+                if self._may_move(await self._well_ahead(place, stream)):
+                    return
             before, left = stream.pushed, stream.pushed + self._patience - time.monotonic()
             await asyncio.sleep(min(pause * random.uniform(0.8, 1.2), left))
             if time.monotonic() >= stream.pushed + self._patience:
@@ -140,12 +147,22 @@ class Listener:
                 continue
             elif place in (alive := await self._survey(place)) or stream.pushed != before:
                 pause = CHECK_SECONDS
-            elif alive and self._moves[0] < time.monotonic() - MOVES_SECONDS:
-                self._moves.append(time.monotonic())
-                self._alive = alive
+            elif self._may_move(alive):
                 return
             else:  # it may be this machine that is cut off
                 pause = min(2 * pause, self._link.period)
+
+    def _may_move(self, alive: list[Endpoint]) -> bool:
+        if not alive or self._moves[0] >= time.monotonic() - MOVES_SECONDS:
+            return False
+        self._moves.append(time.monotonic())
+        self._alive = alive
+        return True
+
+    async def _well_ahead(self, place: Endpoint, stream: _Stream) -> list[Endpoint]:
+        """Other mirrors. If all of them lag, moving would only add to their load."""
+        others = (it for it in await self._survey(place, in_full=True) if it is not place)
+        return [it for it in others if it.hint and it.hint.beat > stream.index + LAGGING_BEATS]
 
     def _is_in_doubt(self, place: Endpoint, stream: _Stream) -> bool:
         if not stream.index:
