@@ -104,4 +104,20 @@ async def test_bytes_beyond_the_bound_are_written_before_more_come(cache, tmp_pa
         assert stored(tmp_path) == CONTENTS
 
     monkeypatch.setattr(shared_cache, "UNWRITTEN_BYTES", 0)
+    monkeypatch.setattr(shared_cache, "BLOCKING_SECONDS", 60)
     await cache.obtain(FILES, Kept(), checked)
+
+
+async def test_making_room_holds_up_no_other_request(cache, monkeypatch):
+    needs_a_turn(monkeypatch, "__enter__")
+    monkeypatch.setattr(SharedFolder, "prune", lambda folder, budget, size: pruned.append(size))
+    pruned = []
+    await cache.make_room(1 << 60)
+    assert pruned == [1 << 60]
+
+
+async def test_a_folder_that_falls_behind_goes_without_files(cache, tmp_path, monkeypatch):
+    monkeypatch.setattr(shared_cache, "UNWRITTEN_BYTES", 1)
+    needs_a_turn(monkeypatch, "adding")
+    await cache.obtain(FILES, kept := Kept(), fetch)
+    assert kept.files == CONTENTS and stored(tmp_path) == {FILES[0].digest: b"one"}

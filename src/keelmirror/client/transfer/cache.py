@@ -60,7 +60,7 @@ def _reserved(spool: Spool) -> Spool:
 class SharedSpace(Protocol):
     def erase_soon(self, revoked: Sequence[bytes]) -> None: ...
     def finish_erasing(self) -> None: ...
-    def make_room(self, size: int) -> None: ...
+    async def make_room(self, size: int) -> None: ...
 
 
 class Cache:
@@ -102,14 +102,22 @@ class Cache:
             for pack, used in self.store.packs()
         ]
 
-    @contextmanager
-    def spool(self, digest: bytes, size: int) -> Iterator[Spool]:
-        """For a large file. If the cache cannot make room, it is a temporary file instead."""
+    def _evict_for(self, size: int) -> None:
         with suppress(DiskTrouble):
             while (lack := self._budget.shortfall(size)) > 0 and remove_oldest(self.units(), lack):
                 pass
+
+    async def make_room(self, size: int) -> None:
+        """Before a `spool`, which cannot wait for the host's cache."""
         if self.shared and self._budget.shortfall(size) > 0:
-            self.shared.make_room(size)
+            self._evict_for(size)
+            if self._budget.shortfall(size) > 0:
+                await self.shared.make_room(size)
+
+    @contextmanager
+    def spool(self, digest: bytes, size: int) -> Iterator[Spool]:
+        """For a large file. If the cache cannot make room, it is a temporary file instead."""
+        self._evict_for(size)
         with ExitStack() as stack:
             try:
                 spool = _reserved(stack.enter_context(self.store.spool(digest, size)))

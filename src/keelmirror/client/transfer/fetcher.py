@@ -269,7 +269,7 @@ class Fetcher:
             if path := await self._cache.intact(each.digest):
                 downloads.report(0, each.size)
             elif worthwhile():
-                job, task = self.large.start(each, chunks.get(each.digest, ()), patience)
+                job, task = await self.large.start(each, chunks.get(each.digest, ()), patience)
                 job.report = downloads.report
                 trouble = await asyncio.shield(task)
                 if job.ended_for_another_name(each):

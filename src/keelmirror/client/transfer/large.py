@@ -448,10 +448,12 @@ class LargeFiles:
             self._in_memory[content.obj], patience.wasted = entry.size, 0
         return content
 
-    def start(
+    async def start(
         self, entry: Entry | Blob, chunks: Sequence[bytes], patience: Patience | None = None
     ) -> tuple[Download, asyncio.Task[str]]:
         """The download, and a task that ends with it and tells of any trouble."""
+        if entry.digest not in self._running:
+            await self._cache.make_room(entry.size)
         if entry.digest not in self._running:
             job = Download(
                 self._link,
@@ -504,7 +506,7 @@ class LargeFiles:
                     if await self._cache.intact(entry.digest):  # which drops a damaged one
                         break
                 while True:
-                    file, (job, task) = None, self.start(entry, hashes)
+                    file, (job, task) = None, await self.start(entry, hashes)
                     while job.spool and job.readable() <= number * CHUNK:
                         await job.grew.wait()
                     if job.spool:
