@@ -349,7 +349,7 @@ def _take_part(
         return
     start, changed, leaves = job.taken, job.tally.changed, job.tally.leaves
     is_divided = not job.may_be_rejected or job.part_seconds < math.inf  # as deleting is
-    full = plan.files + (max(room.files, 1) if is_divided else ENTRY_FILES)
+    full = plan.files + (max(room.files, 1) if is_divided and not room.is_ample else ENTRY_FILES)
     is_tried = job.may_be_rejected and not (room.is_ample or job.deferral)
     deadline = time.monotonic() + job.part_seconds
     plan.begin(job.tally)
