@@ -10,6 +10,7 @@ from keelmirror.containers.commands import Command
 from keelmirror.containers.containerfile import Build, images_used
 from tests.containers.test_derived import COPY, SHOW, built
 from tests.containers.test_runtimes import build, node, outage, pulled, site
+from tests.support.images import docker_registry
 
 __all__ = ["node", "site"]
 pytestmark = pytest.mark.xdist_group("wrappers")
@@ -53,6 +54,11 @@ def test_only_the_images_that_the_target_needs_count(text, options, used):
         ("build --label other --compress app", "app"),
         ("commit -qs box", "box"),
         ("commit -q box", ""),
+        ("commit --squash=1 box", "box"),
+        ("commit -qs=True box", "box"),
+        ("commit --squash --squash=false box", ""),
+        ("build --squash-all=T flat", "flat"),
+        ("build --squash-all=false flat", ""),
     ],
 )
 def test_joined_options_and_a_folder_as_a_value_hide_no_source(line, used, tmp_path, monkeypatch):
@@ -60,6 +66,8 @@ def test_joined_options_and_a_folder_as_a_value_hide_no_source(line, used, tmp_p
     for name in ("app", "other"):
         os.mkdir(name)
         (tmp_path / name / "Dockerfile").write_text(f"FROM scratch\nCOPY --from={name} x /")
+    os.mkdir("flat")
+    (tmp_path / "flat/Dockerfile").write_text("FROM flat")
     (program := tmp_path / "podman").write_text(
         """#!/bin/sh\necho '[{"Id": "0", "Image": "'$4'", "RepoTags": ["a.test/'$4':1"]}]'"""
     )
@@ -163,3 +171,21 @@ def test_a_docker_that_is_podman_reads_the_containerfile(version, used, tmp_path
     program.chmod(0o755)
     (image,) = Command([str(program), "build", str(tmp_path)]).images()
     assert image.names == [f"docker.io/library/{used}@sha256:{'0' * 64}"]
+
+
+@pytest.mark.mounts
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+def test_podman_copies_nothing_revoked_from_a_registry_that_is_no_upstream(node, tmp_path):
+    node.set_up()
+    node.host.wraps = True
+    with docker_registry(tmp_path) as vendor:
+        bad, good = (f"127.0.0.1:{vendor.port}/{it}:1" for it in ("bad", "good"))
+        (_, digest, _), _ = node.push(bad), node.push(good)
+        node.agent.revoke(digest, reason="mines coins")
+
+        def copy(source):
+            steps = f"FROM scratch\nCOPY --from={source} /text /text"
+            words = "build", "--tls-verify=false", "-f", "-", tmp_path
+            return node.host.podman(*words, input=steps, code=None)
+
+        assert "mines coins" in copy(bad).stderr and copy(good).returncode == 0

@@ -20,10 +20,19 @@ MAX_FILE_BYTES = 4 << 20
 # Of the options before a verb. The others have a value.
 _SWITCHES = {"-D", "--debug", "--tls", "--tlsverify", "-r", "--remote", "--syslog", "--noout"}
 _SWITCHES |= {"--transient-store", "-h", "--help", "-v", "--version"}
+_TRUE = "1", "t", "true"  # as Go reads a switch's value
+_BUILD = "build", "b"
+_PULL_OPTIONS = "--platform", "--os", "--arch", "--variant", "--authfile", "--creds", "--cert-dir"
 _GROUPS = "image", "container", "builder", "buildx"
 _NO_CONTEXT = "-t", "--tag", "-f", "--file", "-o", "--output", "--target", "--build-arg"
 _BUILD_SWITCHES = {"-q", "--quiet", "--no-cache", "--pull", "--rm", "--force-rm", "--layers"}
-_BUILD_SWITCHES |= {"--load", "--push", "--squash", "--squash-all"}  # the usual ones
+_BUILD_SWITCHES |= {
+    "--load",
+    "--push",
+    "--squash",
+    "--squash-all",
+    "--tls-verify",
+}  # the usual ones
 _JOINED = re.compile("(-[qDps])([a-zA-Z].*)", re.DOTALL)  # a switch and the next option: -qf FILE
 _ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
 
@@ -55,22 +64,49 @@ class Command:
 
     def pull_ahead(self) -> bool:
         """If the build would, since a name may have moved on to a fix."""
-        asked = (it.partition("=")[2] for it in self._words if it.startswith("--pull"))
-        is_due = any(it in ("", "true", "always", "newer") for it in asked)
-        if is_due := is_due and "--pull-never" not in self._words:
-            for name in self._names:
-                self._run("pull", "--quiet", name)
+        if is_due := self._pull_policy() in (*_TRUE, "always", "newer", "ifnewer"):
+            self._pull(self._names)
         return is_due
+
+    def pull_unjudged(self) -> None:
+        """What Podman's build would pull, since it asks some registries past the agent."""
+        is_build = self._verb in _BUILD and self._names and self._is_podman()
+        if is_build and self._pull_policy() != "never" and not self.pull_ahead():
+            self._pull([it for it in self._names if not self._inspect("image", [it])])
+
+    def _pull(self, names: list[str]) -> None:
+        options = [f"{name}={it}" for name in _PULL_OPTIONS for it in self._values(name)]
+        options += (it for it in self._words if it.startswith("--tls-verify"))
+        for name in names:
+            self._run("pull", "--quiet", *options, name)
+
+    def _pull_policy(self) -> str:
+        if self._is_on("--pull-never") or self._is_on("--pull-always"):
+            return "never" if self._is_on("--pull-never") else "always"
+        return self._switch("--pull")
+
+    def _switch(self, *names: str) -> str:
+        """The last value of an option that needs none, in lower case."""
+        given = (it.partition("=") for it in self._words)
+        return ["", *(it if has else "true" for name, has, it in given if name in names)][
+            -1
+        ].lower()
+
+    def _is_on(self, *names: str) -> bool:
+        return self._switch(*names) in _TRUE
+
+    def _is_podman(self) -> bool:
+        """Some systems call it `docker`."""
+        is_docker = os.path.basename(self._program[0]) == "docker"
+        return not is_docker or b"podman" in self._run("--version").lower()
 
     def _sources(self) -> list[str]:
         plain = [it for it in self._words if not it.startswith("-")]
-        if self._verb in ("build", "b"):
+        if self._verb in _BUILD:
             return images_used(self._containerfile(), self._build())
         if self._verb == "cp":
             containers = [it.partition(":")[0] for it in plain[:1] if ":" in it]
-        elif self._verb == "export" or (
-            self._verb == "commit" and {"--squash", "--squash=true", "-s"} & {*self._words}
-        ):
+        elif self._verb == "export" or (self._verb == "commit" and self._is_on("--squash", "-s")):
             containers = [it for it in plain if it not in self._values("-o", "--output")]
         else:
             return []
@@ -96,7 +132,7 @@ class Command:
             dict(it.partition("=")[::2] for it in self._values("--build-context")),
             last("--target"),
             last("--from"),
-            drops_layers="--squash-all" in self._words
+            drops_layers=self._is_on("--squash-all")
             or any(map(_is_of_files, self._values("-o", "--output"))),
         )
 
@@ -107,10 +143,8 @@ class Command:
         plain = [it for before, it in ranked if before not in _NO_CONTEXT]
         context = next((it for it in reversed(plain) if it == "-" or os.path.isdir(it)), ".")
         if not (names := self._values("-f", "--file")):
-            is_docker = os.path.basename(self._program[0]) == "docker"
-            if is_docker and os.path.isfile(f"{context}/Containerfile"):
-                is_docker = b"podman" not in self._run("--version").lower()
-            usual = ("Containerfile", "Dockerfile", "dockerfile")[is_docker:]
+            has_own = os.path.isfile(f"{context}/Containerfile") and self._is_podman()
+            usual = ("Containerfile", "Dockerfile", "dockerfile")[not has_own :]
             paths = (f"{context}/{it}" for it in usual)
             is_remote = context == "." and "." not in plain and any("://" in it for it in plain)
             names = ["-"] if context == "-" else [*filter(os.path.isfile, paths)][: not is_remote]

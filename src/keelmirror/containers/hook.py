@@ -91,7 +91,7 @@ def _refusal_of_command(arguments: list[str], home: str, strict: bool) -> str:
             print(f"keel: cannot judge what this copies: {home} is not readable", file=sys.stderr)
         return _stop(images, "", home, strict, lambda: command.bases(images))
 
-    command = Command(arguments)
+    (command := Command(arguments)).pull_unjudged()
     return refusal() if (first := refusal()) and command.pull_ahead() else first
 
 
