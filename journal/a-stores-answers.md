@@ -28,5 +28,5 @@ tries once more.
 
 ## What is left
 
-- An audit starts again at the first key after any failure, so a store that fails often is never audited to its end.
+- An audit starts again at the first key after any failure, so a store that fails often is never audited to its end. [Fixed since](bugs/store-flaky-one-is-never-audited.md).
 - A failed audit is reported as refused writes, and pauses the copying to that store.

@@ -1,5 +1,6 @@
 """Backups and restores beside damage, revocations and changes of members."""
 
+import os
 import shutil
 from contextlib import closing
 from pathlib import Path
@@ -385,3 +386,26 @@ def test_a_replaced_replicas_disk_gives_back_what_a_restore_lost(make_cluster, b
     cluster.start(away, wait=False)
     words = "fetch", "pkg:pypi/later@1.0", "--to", "out"
     eventually(lambda: not cluster.keel(*words, code=None).returncode, 120)
+
+
+def test_what_root_writes_belongs_to_the_replicas_user(make_cluster, backup):
+    def owners(folder):
+        return {it.lstat().st_uid for it in (folder, *folder.rglob("*"))}
+
+    cluster = make_cluster(mirrors=1)
+    publish(cluster, [GOOD])
+    user = os.geteuid() or 4321
+    os.chown(cluster.data(A), user, -1)
+    on_replica(cluster, "backup", backup)
+    assert owners(backup) == {user}
+    cluster.stop(A)
+    on_replica(cluster, "repair")
+    assert owners(cluster.data(A)) == {user}
+
+
+def test_a_backup_counts_no_erased_bytes(make_cluster, backup):
+    cluster = make_cluster(mirrors=1)
+    publish(cluster, [upload("good", size=30_000), upload("bad", size=50_000)])
+    on_replica(cluster, "backup", backup)
+    cluster.revoke("pkg:pypi/bad@1.0")
+    assert " 30,000 bytes" in on_replica(cluster, "backup", backup).stdout

@@ -203,3 +203,12 @@ def test_a_replica_that_has_been_shut_out_counts_for_no_majority(make_cluster):
     eventually(lambda: not cluster.status()["warnings"])
     admin(cluster, "replace-replica", first)
     assert "must be serving" in admin(cluster, "replace-replica", second, code=1).stderr
+
+
+def test_a_later_restriction_needs_no_later_folder():
+    def saved(value, earlier):
+        return dated([Set(CLUSTER_SETTINGS, "restricted", value)], earlier)
+
+    sent = saved(b'{"npm/a": []}', [])
+    theirs = {it.name: it.value for it in saved(b'{"npm/b": []}', sent)}
+    assert due(sent, theirs) == ([], [])

@@ -1,6 +1,8 @@
 """A restore whose nodes have other addresses than those of the backup's cluster."""
 
 import asyncio
+import re
+import shutil
 import subprocess
 from contextlib import closing, contextmanager
 from urllib.request import Request, urlopen
@@ -12,6 +14,7 @@ from msgspec.structs import replace
 from keelmirror.catalog.store import Catalog
 from keelmirror.client.writer import Writer
 from keelmirror.cluster.deployment import Deployment
+from keelmirror.cluster.ports import free_ports
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING
 from keelmirror.webhooks.settings import WEBHOOKS_SETTING, Webhook, new_secret, seal
 from keelmirror.wire.messages import STATUS
@@ -44,7 +47,8 @@ def test_it_lists_the_backups_mirrors_only_if_it_shares_one(
             mirrors=(own,) if has_own_mirrors else config.mirrors[:1],
         )
         without = "--without=mirror-0", "--without=extra"
-        cluster.keel("restore", tmp_path / "backup", "--config", file, *without)
+        words = "restore", tmp_path / "backup", "--config", file, *without
+        cluster.keel(*words, *["--take-over-stores"] * has_own_mirrors)
     finally:
         file.write_text(original)
     with closing(Catalog(folder / "catalog")) as catalog:
@@ -53,21 +57,42 @@ def test_it_lists_the_backups_mirrors_only_if_it_shares_one(
     assert [it["url"] for it in listed] == [it.url for it in expected]
 
 
+def test_a_copy_with_the_originals_keys_at_other_addresses_is_refused(make_cluster):
+    """A machine that had used it would refuse the original."""
+    cluster, trial = make_cluster(mirrors=1), make_cluster(start=False)
+    on_replica(cluster, "backup", backup := trial.base / "backup")
+    ours = [cluster.url(name).rpartition(":")[2] for name in cluster.names()]
+    ports = dict(zip(ours, map(str, free_ports(len(ours))), strict=True))
+    shutil.copytree(cluster.folder, trial.folder, ignore=shutil.ignore_patterns("data", "logs"))
+    for file in (*trial.folder.rglob("*.toml"), *trial.folder.glob("*.json")):
+        text = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda it: ports[it[0]], file.read_text())
+        file.write_text(text)
+    words = "restore", backup, "--without=mirror-0"
+    assert "--trial" in on_replica(trial, *words, code=1).stderr
+    on_replica(trial, *words, "--take-over-stores")
+    trial.start(*trial.names())
+
+
 @contextmanager
-def trial_of(cluster, tmp_path, *, beside=True):
-    """A copy that has no fixed mirror. Yields its replica's URL and log."""
+def trial_of(cluster, tmp_path, *, beside=True, is_separate=False):
+    """A copy that names one of the original's mirrors, or else has no fixed one.
+
+    Yields its replica's URL and log.
+    """
     config, file = cluster.node_config(NAME), cluster.deployment.node_file(NAME)
     cluster.keel("backup", tmp_path / "backup", "--config", file)
     original, url = file.read_text(), cluster.spare_url()
     peers = (replace(config.authorities[0], url=url),)
     own = {"dir": str(tmp_path / "trial"), "marker_dir": str(tmp_path)}
-    cluster.configure(NAME, url=url, authorities=peers, mirrors=(), signers=(), **own)
+    mirrors = () if is_separate else config.mirrors[:1]
+    cluster.configure(NAME, url=url, authorities=peers, mirrors=mirrors, signers=(), **own)
     copy = file.rename(file.with_name("trial.toml"))
     file.write_text(original)
     if not beside:
         cluster.stop(NAME)
     without = (f"--without={it}" for it in ("mirror-0", "extra"))
-    cluster.keel("restore", tmp_path / "backup", "--config", copy, *without)
+    told = ["--take-over-stores"] * is_separate
+    cluster.keel("restore", tmp_path / "backup", "--config", copy, *without, *told)
     command = *KEEL, "authority", "--config", copy
     with (
         (log := tmp_path / "trial.log").open("w") as out,
@@ -82,7 +107,7 @@ def trial_of(cluster, tmp_path, *, beside=True):
 def test_one_without_fixed_mirrors_lists_none_of_the_originals(make_cluster, tmp_path):
     cluster = make_cluster(mirrors=1)
     admin(cluster, "add-mirror", "extra")
-    with trial_of(cluster, tmp_path):
+    with trial_of(cluster, tmp_path, is_separate=True):
         pass
     with closing(Catalog(tmp_path / "trial" / "catalog")) as catalog:
         assert catalog.view().setting(CLUSTER_SETTINGS, MIRRORS_SETTING) == b"[]"

@@ -255,6 +255,8 @@ def test_a_signatures_tag_takes_no_place_and_outlasts_its_image_by_one_prune(sit
         pairs.append((signed, repository.push(image(), signed.digest.replace(":", "-") + ".sig")))
     for gone in ([pairs[0][0]], [pairs[0][1]], []):
         assert prune(site, "oci/signed/", 2)["deleted"] == [f"{repository}@{it!r}" for it in gone]
+    delete(site, "--undo", f"{repository}@{pairs[0][0].digest}")
+    assert all(map(repository.has_whole, pairs[0]))
 
 
 @pytest.mark.option("prune --older-than")
@@ -335,3 +337,13 @@ def test_a_tag_does_not_take_the_other_tags_of_its_image_along(site):
     shown = site.keel("delete", f"{repository}@{built.digest}", "--dry-run").stdout
     assert "tagged pr-12, prod" in shown
     assert delete(site, f"{repository}@pr-12", f"{repository}@prod")["deleted"]
+
+
+def test_a_machine_that_has_had_a_pruned_copy_gets_it_again(make_cluster, upstream):
+    cluster = make_cluster(mirrors=1, max_age=90, **upstream.options)
+    upstream.add_python("warm")
+    for _ in range(2):
+        fetch(cluster, target := "pkg:pypi/warm@1.0", home="warm")
+        fetch(cluster, target, home="warm")
+        assert prune(cluster, "pypi/warm", 0)["deleted"] == [target]
+    fetch(cluster, target, home="warm")

@@ -11,6 +11,7 @@ from tests.support.authority import healthy, leader, others, write
 from tests.support.cluster import eventually
 from tests.support.operating import admin, token, write_and_install
 from tests.support.packages import wheel
+from tests.support.registry_gateway import running_gateway
 
 LIB = "pkg:pypi/lib@1.0"
 STEP = "keel admin finish-upgrade"
@@ -132,3 +133,11 @@ def test_a_restore_from_before_it_keeps_the_format_that_a_mirror_has(make_previo
     new.up()
     eventually(lambda: site.format("authority-0") == FORMAT, 120)
     assert answer(new, LIB).state == "allowed"
+
+
+def test_it_names_an_idle_gateway_of_the_earlier_release(make_previous):
+    site = make_previous(mirrors=1, signers=0)
+    site.new.restart("mirror-0", "authority-0")
+    with running_gateway(site.old):
+        said = "Agents or gateways of an earlier release that follow mirror-0"
+        eventually(lambda: said in site.finish("--dry-run").stdout)

@@ -182,6 +182,9 @@ class Index:
     def count(self) -> int:
         return int(self._json("SELECT json_quote(count(*)) FROM blobs"))
 
+    def size(self) -> int:
+        return int(self._json("SELECT json_quote(coalesce(sum(size), 0)) FROM blobs"))
+
     def packs(self) -> list[Pack]:
         """Oldest first."""
         found = self._json(

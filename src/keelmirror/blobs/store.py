@@ -158,6 +158,11 @@ class BlobStore:
         )
 
     @_healing
+    def content_bytes(self) -> int:
+        """Without the room that erased blobs have left in packs."""
+        return self._state.index.size() if self._state.index else 0
+
+    @_healing
     def packs(self) -> list[tuple[Pack, float]]:
         """What eviction goes by, each with the time of its newest file."""
         index, found = self._state.index, []

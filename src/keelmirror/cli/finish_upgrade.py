@@ -86,6 +86,10 @@ def _machine_lines(machines: OldMachines) -> list[str]:
         lines += table([["MACHINE", "SOFTWARE", "LAST USED"], *rows]) if rows else []
     if (unnamed := machines.total - len(named)) > 0:
         lines.append(f"The list lacks {count(unnamed, 'name')}.")
+    for mirror, number in machines.watching.items():
+        lines.append(
+            f"Agents or gateways of an earlier release that follow {inert(mirror)}: {number:,}."
+        )
     if machines.uncounted_mirrors:
         mirrors = count(machines.uncounted_mirrors, "mirror")
         lines.append(f"The machines of {mirrors} could not be counted.")

@@ -1,6 +1,7 @@
 """Getting the authority back: `keel vouch`, `backup`, `restore` and `repair`."""
 
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 import click
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from keelmirror.authority.recovery import backup as backups
 from keelmirror.authority.recovery import repair as repairs
 from keelmirror.authority.recovery.lacking_files import Lacking
+from keelmirror.authority.recovery.ownership import owned_like
 from keelmirror.cli.options import FILE, FOLDER, timeout_option
 from keelmirror.cli.progress import progress
 from keelmirror.cli.report import count, note, say
@@ -19,6 +21,7 @@ from keelmirror.config import ClientConfig, NodeConfig, load_client_config, load
 from keelmirror.errors import KeelError, UsageError
 from keelmirror.wire.incidents import utc
 
+CONFIG_FILE = "keel.config"
 MAJORITY_SECONDS = 20
 STORES = (
     "It erases nothing in the object stores until you run `keel admin take-over-stores`."
@@ -35,7 +38,16 @@ def _replica_config(context: click.Context, option: click.Parameter, path: Path)
     config = load_node_config(path)
     if config.name not in [peer.name for peer in config.authorities]:
         raise UsageError(f"{path} is for {config.name}, which is not a replica")
+    context.meta[CONFIG_FILE] = path
     return config
+
+
+def _left_to_replica(
+    config: NodeConfig, folder: Path | None = None
+) -> AbstractContextManager[None]:
+    """A folder, by default that of its data."""
+    data, file = Path(config.dir), click.get_current_context().meta[CONFIG_FILE]
+    return owned_like(folder or data, data, file)
 
 
 config_option = click.option(
@@ -88,7 +100,7 @@ def _with_present_replicas(config: NodeConfig) -> NodeConfig:
 @config_option
 def backup(folder: Path, config: NodeConfig) -> None:
     """Copy the running authority's catalog and files into a folder, or update an earlier copy."""
-    with progress("Backing up"):
+    with progress("Backing up"), _left_to_replica(config, folder):
         made = uvloop.run(backups.backup(_with_present_replicas(config), folder.resolve()))
     say(f"{folder} holds version {made.version}: {count(made.bytes, 'byte')} of files.")
 
@@ -104,7 +116,7 @@ def backup(folder: Path, config: NodeConfig) -> None:
     "--take-over-stores",
     is_flag=True,
     help="The backup's cluster is gone for good: use its object stores, erase in them, and"
-    " post to its webhooks.",
+    " post to its webhooks. A restore at none of its addresses needs this.",
 )
 @click.option(
     "--trial",
@@ -121,7 +133,8 @@ def restore(
     if trial and take_over_stores:
         raise UsageError("a trial takes nothing over")
     restoring = backups.restore(config, folder.resolve(), without, note, take_over_stores, trial)
-    _report(config, uvloop.run(restoring))
+    with _left_to_replica(config):
+        _report(config, uvloop.run(restoring))
 
 
 @click.command()
@@ -130,10 +143,12 @@ def restore(
 @click.option("--backup", "folder", type=FOLDER, help="Also merge this backup, with its files.")
 def repair(config: NodeConfig, without: Sequence[str], folder: Path | None) -> None:
     """After an alarm that history was lost, merge every node's catalog on one stopped replica."""
-    if folder:
-        _report(config, uvloop.run(backups.repair_with(config, folder.resolve(), without, note)))
-    else:
-        _report(config, uvloop.run(repairs.repair(config, without, note)))
+    with _left_to_replica(config):
+        if folder:
+            repairing = backups.repair_with(config, folder.resolve(), without, note)
+        else:
+            repairing = repairs.repair(config, without, note)
+        _report(config, uvloop.run(repairing))
 
 
 def _lacking_lines(lacking: Lacking) -> list[str]:

@@ -31,7 +31,7 @@ from keelmirror.client.transfer.downloads import (
     StreamedDownloads,
 )
 from keelmirror.client.transfer.fetcher import Fetcher
-from keelmirror.client.upstream import Upstream
+from keelmirror.client.upstream import TRIES, Upstream
 from keelmirror.config import CLUSTER_SETTINGS, MIRRORS_SETTING, ClientConfig, Peer
 from keelmirror.ecosystems import may_bundle
 from keelmirror.ecosystems.linked import is_linked, tagged
@@ -598,8 +598,13 @@ class Client:
             await lookup.prove()
         if from_upstream:
             await self.upstream.bring(lookup)
-        await lookup.confirm(insist=insist)
         try:
-            return await lookup.decide(strict=strict)
+            for tries_left in reversed(range(TRIES)):
+                await lookup.confirm(insist=insist)
+                decision = await lookup.decide(strict=strict)
+                if not (tries_left and strict and lookup.lacks_deleted_copy(decision)):
+                    break
+                await self.upstream.bring(lookup)
+            return decision
         finally:
             self._cache.erase(lookup.revoked())

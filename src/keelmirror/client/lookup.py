@@ -166,6 +166,19 @@ class Lookup:
         files = (leaf for found in findings for leaf in found.leaves if type(leaf) is Entry)
         return [file.digest for file in files if file.state is State.REVOKED and file.digest]
 
+    def lacks_deleted_copy(self, decision: Decision) -> bool:
+        """Whether it refuses an upstream's file only since a later proof shows its copy deleted."""
+        unasked = (no.position for no in decision.refusals if no.cause is Cause.UNLISTED)
+        return any(
+            type(it) is Entry
+            and it.deletion
+            and it.standing is State.SEEN
+            and self.targets[at].names(it)
+            for at in unasked
+            if at >= 0 and at not in self.misses
+            for it in self.leaves(at)
+        )
+
     def _has(self, state: State) -> bool:
         return any(verdict and verdict.state is state for verdict in self.verdicts)
 

@@ -6,12 +6,13 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from keelmirror.config import ClientConfig
-from keelmirror.node.health import UNSAID_SOFTWARE, NodeHealth, format_read_by, take_census
+from keelmirror.node.health import UNSAID_SOFTWARE, NodeHealth, ask_all, format_read_by, take_census
 from keelmirror.trust.tokens import auditing_token
 from keelmirror.verify.leaves import FORMAT
 from keelmirror.wire.calls import NODE_FAILURES
 from keelmirror.wire.census import CENSUS, MACHINE_NAMES, MachineNames
 from keelmirror.wire.http import Caller
+from keelmirror.wire.messages import Status
 
 
 class OldMachine(NamedTuple):
@@ -25,6 +26,7 @@ class OldMachines(NamedTuple):
     sample: list[OldMachine]  # the most recent first
     total: int  # an estimate, if it is more than the sample
     uncounted_mirrors: int
+    watching: dict[str, int]  # by mirror: the agents and gateways that follow it now, idle or not
 
 
 def old_nodes(nodes: Sequence[NodeHealth]) -> list[NodeHealth]:
@@ -51,7 +53,9 @@ async def old_machines(config: ClientConfig, timeout: float) -> OldMachines:
     ]
     machines.sort(key=lambda it: (it.has_upgraded, -it.last_seen))
     total = sum(count for software, count in census.counts().items() if software in old)
-    return OldMachines(machines, total, len(mirrors) - counted)
+    statuses = (it for it in await ask_all(config, mirrors, timeout) if isinstance(it, Status))
+    watching = {it.name: it.old_watchers for it in statuses if it.old_watchers}
+    return OldMachines(machines, total, len(mirrors) - counted, watching)
 
 
 async def _names(

@@ -97,6 +97,7 @@ DOWNLOADS = Metric(
 )
 FOLLOWERS = Metric("keel_followers", "Open feeds of the catalog to other nodes", gauge=True)
 WATCHERS = Metric("keel_watchers", "Open streams of beats", gauge=True)
+OLD_WATCHERS = Metric("", "", gauge=True)  # those that cannot read this release's format
 MISSED = Metric("keel_blobs_missed", "Blobs that were not here when they were asked for")
 SENT_BYTES = Metric("keel_sent_bytes", "Of blobs, to clients and nodes")
 FETCHED_BYTES = Metric("keel_fetched_bytes", "Of blobs that this mirror got from other nodes")

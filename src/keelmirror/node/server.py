@@ -262,7 +262,7 @@ class Server:
         status = Status(
             config.name, self.role, config.region, self.serving(), version, index, dated, expires
         )
-        status.software = __version__
+        status.software, status.old_watchers = __version__, metrics.OLD_WATCHERS.total()
         status.format = view.format if len(view := self.signed_catalog.view()) else 0
         status.certificate_expires = self._certificate_expires
         if shutil.disk_usage(config.dir).free < FULL_BYTES:

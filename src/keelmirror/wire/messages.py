@@ -173,6 +173,7 @@ class Status(msgspec.Struct, omit_defaults=True):
     recent: list[tuple[int, float]] | None = None
     stranded: int = 0  # a leader's: blobs that `filled` stores lack, and one that is down may have
     freed_for: int | None = None  # a replica's: a version by which no deleted bytes were due
+    old_watchers: int = 0  # a mirror's: agents and gateways that cannot read this release's format
     awaits_merge: bool = False  # it has set aside a catalog that the leader has yet to merge
 
 

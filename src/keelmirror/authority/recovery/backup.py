@@ -49,6 +49,7 @@ class _Origin(msgspec.Struct):
     buckets: list[str]
     version: int = 0  # of the backup's catalog, which cannot say so once it is damaged
     last_write: bytes = b""  # the key of its newest line in the audit log. 0.4.0 did not note it
+    mirrors: list[str] = []  # those of node.toml, which the catalog may not list. Since 0.6.1
 
 
 class Backup(NamedTuple):
@@ -130,7 +131,7 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
     source = (writer.catalog.folder / "current").resolve()
     writer.catalog.close()
     buckets = [each.bucket for each in config.stores]
-    noted = _Origin(replicas, buckets, version, last_write)
+    noted = _Origin(replicas, buckets, version, last_write, [it.url for it in config.mirrors])
     replace_file(folder / ORIGIN, msgspec.json.encode(noted))
     replace_file(folder / LABEL, label)
     store.make_current(source.rename(kept / source.name))
@@ -140,7 +141,7 @@ async def _update(writer: CatalogWriter, caller: Caller, folder: Path) -> Backup
             f"{folder} holds version {version}, but is not whole: no replica sends the bytes of"
             f" {lacking.files:,} of its files\n" + "\n".join(lacking.first)
         )
-    return Backup(version, *origin.store.usage())
+    return Backup(version, origin.store.usage()[0], origin.store.content_bytes())
 
 
 def _freed(view: View) -> list[bytes]:
@@ -255,7 +256,7 @@ async def restore(
             copy_files,
             check,
             take_over_stores=take_over_stores,
-            backed_up=origin.replicas if origin else [],
+            backed_up=[*origin.replicas, *origin.mirrors] if origin else [],
         )
 
 

@@ -77,6 +77,10 @@ class Gathering:
     def highest_index(self) -> int:
         return max((offer.beat.says.index for offer in self._usable() if offer.beat), default=0)
 
+    def has_witness(self) -> bool:
+        """Whether any of these nodes has followed the cluster before."""
+        return any(it.record.version > 1 for it in self._offers)
+
     def silent(self) -> list[str]:
         """The members that have not said what they have."""
         heard = {self._config.name, *self._removed(), *(it.peer.name for it in self._offers)}

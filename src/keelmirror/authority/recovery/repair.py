@@ -134,7 +134,7 @@ async def rebuild(
 ) -> Repaired:
     """The replica's data is touched only at the end, behind an alarm that says `unfinished`.
 
-    `backed_up` are the replicas' addresses at the time of the backup.
+    `backed_up` are the nodes' addresses at the time of the backup.
     """
     with closing(Gathering(config, caller, _scratch(config), without, say)) as gathering:
         copies = sorted([*await gathering.run(own), *more], key=lambda it: -it.view().version)
@@ -153,11 +153,17 @@ async def rebuild(
             config, copies, tail, result, start if unfinished == REPAIRING else reached
         )
         if separate.is_separate(config, base.plan, backed_up):
+            if not (take_over_stores or gathering.has_witness()):
+                raise KeelError(
+                    "nothing was restored: this cluster has the keys of the backup's cluster and"
+                    " none of its addresses, so a machine that used it would refuse the original"
+                    "\nnext: to try the backup, deploy a new cluster and use --trial. If the"
+                    " original is gone for good, add --take-over-stores"
+                )
             say(
                 "it shares no node with the backup's cluster, so its members are those of node.toml"
             )
             separate.list_own_members(config, base.plan)
-            say("a machine that uses it then refuses the original: a trial takes --trial")
         if unfinished != REPAIRING:  # nothing shows whether it is a trial
             base.plan.put_setting(*TRIAL, b"" if take_over_stores else b"%d" % start)
             hooks = base.plan.setting(CLUSTER_SETTINGS, WEBHOOKS_SETTING)

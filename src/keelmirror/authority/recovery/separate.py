@@ -26,14 +26,14 @@ from keelmirror.wire.messages import encode
 from keelmirror.wire.writes import SignOut
 
 
-def is_separate(config: NodeConfig, plan: Overlay, replicas: Collection[str]) -> bool:
-    """`replicas` are the addresses that the backup was made from, if it says."""
+def is_separate(config: NodeConfig, plan: Overlay, noted: Collection[str]) -> bool:
+    """`noted` are the addresses of the nodes that the backup was made of, if it says."""
     moves = msgspec.json.decode(plan.setting(CLUSTER_SETTINGS, MOVES_SETTING) or b"{}", type=Moves)
     listed = plan.setting(CLUSTER_SETTINGS, MIRRORS_SETTING) or b"[]"
-    theirs = {*replicas, *(url for urls in moves.values() for url in urls[-1:])}
+    theirs = {*noted, *(url for urls in moves.values() for url in urls[-1:])}
     theirs.update(it.url for it in msgspec.json.decode(listed, type=list[Peer]))
     own = (it.url for it in (*config.authorities, *config.mirrors))
-    return bool(replicas) and theirs.isdisjoint(own)
+    return bool(noted) and theirs.isdisjoint(own)
 
 
 def list_own_members(config: NodeConfig, plan: Overlay) -> None:

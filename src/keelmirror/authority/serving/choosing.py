@@ -88,6 +88,11 @@ class _Project(ProjectVersions):
                 others.add(version.links.points_to)
         return {name: it for name, it in found.items() if name not in others}
 
+    def signatures_of(self, images: set[str]) -> list[str]:
+        """Those that a tag ties to these, or to their platforms."""
+        images |= {version_of(it) for name in images for it in self.all[name].links.variants}
+        return [name for name, subject in self.tagged_signatures.items() if subject in images]
+
     def closure(self, name: str) -> list[str]:
         """With all the stored manifests that belong to it."""
         found = [name]
@@ -144,6 +149,10 @@ class Chooser:
                 wanted |= {(it, target.filename): target for it in names}
             if not self._ask.undo and is_linked(project):
                 yield from self._with_other_tags(found, targets)
+            elif is_linked(project):
+                for name in found.signatures_of({name for name, _ in wanted}):
+                    if any(it.is_kept for it in found.all[name].files):
+                        wanted.setdefault((name, None), found.named(name))
             whole = {name for name, filename in wanted if not filename or is_linked(project)}
             taken = list[_Taken]()
             for (name, filename), target in wanted.items():

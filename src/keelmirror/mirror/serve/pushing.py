@@ -1,7 +1,7 @@
 """Pushing beats down open streams."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import cache, partial
 
 from aiohttp import web
@@ -9,11 +9,12 @@ from aiohttp import web
 from keelmirror.mirror.serve.oldest_client import release_of, release_refusal, require_release
 from keelmirror.node.body_writer import BodyWriter
 from keelmirror.node.connections import long_answer, reset
-from keelmirror.node.metrics import WATCHERS
+from keelmirror.node.metrics import OLD_WATCHERS, WATCHERS
 from keelmirror.node.server import read_message, require_format, start_stream
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.node.time_slices import give_way
 from keelmirror.verify.beats import Beat, period
+from keelmirror.verify.leaves import FORMAT
 from keelmirror.wire import frames
 from keelmirror.wire.frames import frame
 from keelmirror.wire.messages import PUSHED_RECORD_BYTES, Known, encode
@@ -68,7 +69,8 @@ class Pusher:
         body_writer.put([self._heads.frame(beat, known, pushed=True)])
         self._streams[body_writer], self._releases[body_writer] = beat, release_of(request)
         try:
-            with WATCHERS.track_inprogress():
+            old = OLD_WATCHERS.track_inprogress() if known.reads < FORMAT else nullcontext()
+            with WATCHERS.track_inprogress(), old:
                 await asyncio.Event().wait()  # until the connection goes
         finally:
             del self._streams[body_writer], self._releases[body_writer]
