@@ -40,3 +40,4 @@ Nothing remembers a yes, since the second question exists to be fresh. **Cost:**
 A node that was left out may know of an undo. Waiting for `keel admin take-over` was proposed, but the manual has operators run that at once, while the node is still away,
 and a cluster without stores or webhooks never needs it. So the restore notes whom it left out, and the leader frees nothing until each is back or removed.
 The keeping time also starts again, for an undo that no node knows.
+A tester then lost an undo with no restore at all, by starting every replica from a snapshot. So after any start, freeing also waits for the mirrors to take a beat.

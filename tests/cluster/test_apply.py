@@ -193,6 +193,20 @@ def test_a_change_that_is_run_again_names_all_its_machines(site):
     assert "m2" not in site.apply().stdout
 
 
+def test_a_mirror_whose_removal_was_interrupted_can_be_put_back(site):
+    site.start("auth")
+    site.add("mirror", "m2")
+    site.apply()
+    site.stop("auth")
+    mirror = site.nodes.pop("m2")
+    site.apply("--timeout=1", code=1)
+    site.start("auth")
+    site.nodes["m2"] = mirror
+    said = site.apply()
+    assert "finishing an interrupted change" in said.stderr
+    assert "Set up the machines of m2" in said.stdout
+
+
 def test_only_what_the_file_has_changed_of_the_stores_is_applied(site):
     def store(name, key="old"):
         return StoreConfig(name, name, f"https://{name}.invalid", "bucket", key, key)

@@ -237,3 +237,38 @@ def test_a_deletion_waits_for_a_replica_as_long_as_it_is_told(cluster):
         deleting = pool.submit(delete, cluster, "pkg:pypi/a@1.0", "--timeout=200")
         cluster.start("authority-0")
     assert deleting.result()["deleted"]
+
+
+def test_a_replica_frees_nothing_after_its_start_until_the_mirrors_follow_it(make_cluster):
+    """Its disk may be a snapshot from before an undo, of which only they know."""
+    cluster = make_cluster(mirrors=1)
+    publish(cluster, [item := upload("a")])
+    delete(cluster, "pkg:pypi/a@1.0")
+    cluster.stop("authority-0", "mirror-0")
+    time.sleep(20)
+    began = time.monotonic()
+    cluster.start("authority-0")
+    keep_deleted(cluster, 20, "--timeout=3", code=None)
+    assert has_bytes(cluster, "authority-0", item) or time.monotonic() - began > 19
+    cluster.start("mirror-0")
+    eventually(lambda: not has_bytes(cluster, "authority-0", item))
+
+
+def test_a_restore_gets_deleted_bytes_from_a_mirror_and_no_undo_claims_lost_ones(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(mirrors=1, max_age=300)  # which keeps the mirror from checking its cache
+    config = "--config", cluster.deployment.node_file("authority-0")
+    cluster.keel("backup", backup := tmp_path / "backup", *config)
+    publish(cluster, [cached := upload("cached"), upload("lost", size=2 << 20)])
+    fetch(cluster, "pkg:pypi/cached@1.0")
+    targets = "pkg:pypi/cached@1.0", "pkg:pypi/lost@1.0"
+    healthy(cluster, "mirror-0", delete(cluster, *targets)["version"])
+    cluster.wipe("authority-0")
+    cluster.keel("restore", backup, *config)
+    cluster.up()
+    eventually(lambda: has_bytes(cluster, "authority-0", cached), 120)
+    eventually(lambda: delete(cluster, "--undo", targets[0], code=None).get("restored"))
+    fetch(cluster, targets[0], home="fresh")
+    assert "lost" in delete(cluster, "--undo", targets[1], code=1)["message"]
+    cluster.keel("backup", backup, *config)

@@ -141,3 +141,19 @@ def test_it_names_an_idle_gateway_of_the_earlier_release(make_previous):
     with running_gateway(site.old):
         said = "Agents or gateways of an earlier release that follow mirror-0"
         eventually(lambda: said in site.finish("--dry-run").stdout)
+
+
+def test_resend_withdraws_tokens_in_a_backup_from_before_it(make_previous, tmp_path):
+    site = make_previous(mirrors=1, signers=0)
+    new = site.new
+    token(site.old, "issue", "leaver", "--out", tmp_path / "leaver.toml")
+    on_replica(site.old, "backup", tmp_path / "backup")
+    new.restart("mirror-0", "authority-0")
+    site.finish("--yes")
+    token(new, "issue", "pay", "--read", "pypi/pay-", "--out", tmp_path / "pay.toml")
+    token(new, "withdraw", "leaver", "--yes")
+    new.wipe("mirror-0", "authority-0")
+    on_replica(new, "restore", tmp_path / "backup", "--without=mirror-0")
+    new.start("mirror-0", "authority-0")
+    assert "resend` again" in admin(new, "resend", code=1).stderr
+    assert "leaver" not in token(new, "list").stdout

@@ -133,10 +133,11 @@ class Authority:
         self.inventory = BlobInventory(
             self.origin, caller, peers, lambda: [it.url for it in mirrors_of(catalog_writer)]
         )
-        self.stores = Stores(self.origin, self.inventory, self._leads)
+        self.freer = Freer(self.origin, lambda: member.sequencer, self._awaits_merge)
+        may_erase = self.freer.witnesses.may_erase
+        self.stores = Stores(self.origin, self.inventory, self._leads, may_erase)
         self.keeper = PolicyKeeper(self.origin, lambda: member.sequencer)
         self.unpacker = Unpacker(self.origin, lambda: member.sequencer)
-        self.freer = Freer(self.origin, lambda: member.sequencer, self._awaits_merge)
         self.merger = Merger(member, caller, self.origin, self.inventory)
         self.origin.on_trouble = member.give_way
         self.origin.guarded.on_damage = self.inventory.lost
@@ -236,6 +237,7 @@ class Authority:
             partial(self.inventory.run, member.serving),
             GarbageCollector(self.origin, member.status, self._awaits_merge).run,
             self.freer.run,
+            self.freer.witnesses.run,
             Eraser(self.origin, self._awaits_merge, self.inventory.lost).run,
             *self.stores.chores(),
             self._keep_auditing,

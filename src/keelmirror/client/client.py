@@ -592,8 +592,8 @@ class Client:
         strict: bool = False,
         again: bool = False,
     ) -> Decision:
-        if decision := self._decide_at_once(lookup):
-            return decision
+        if at_once := self._decide_at_once(lookup):
+            return at_once
         if not (again and lookup.evidence.stands()):
             await lookup.prove()
         if from_upstream:

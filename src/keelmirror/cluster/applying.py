@@ -184,8 +184,10 @@ def _nodes(deployment: Deployment, wanted: Topology, change: Change) -> list[Nod
             raise KeelError(f"the role, url and region of {old.name} cannot change\nnext: {step}")
         else:
             nodes.append(new)
+    # What an interrupted `--apply` has removed, the file may add again.
+    removed = (declared | _shut_out(deployment)).difference(_applied(deployment).untold.removed)
     for new in named.values():
-        if new.name in declared | _shut_out(deployment):  # its machine may be a stranger's by now
+        if new.name in removed:  # its machine may be a stranger's by now
             change.notes.append(
                 f"{new.name} stays removed, as `keel admin` left it: correct the file"
             )

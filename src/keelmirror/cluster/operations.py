@@ -56,6 +56,7 @@ from keelmirror.trust.policy import (
     SignInPolicy,
     read_provider_keys,
 )
+from keelmirror.trust.restrictions import RESTRICTED_SETTING
 from keelmirror.trust.signing import SigningKey, seal_for
 from keelmirror.trust.tokens import TOKEN_SETTINGS, Grant, new_token, token_id
 from keelmirror.trust.tuf_files import ROOT_LIFETIME, make_root, offline_keys
@@ -447,12 +448,26 @@ class Operator:
             self._send(roots)
         self._take_up_withdrawals()
         tokens = [op for op in self.record.sent if op.group == TOKEN_SETTINGS]
-        for start in range(0, len(tokens), ENTRY_FILES):  # the leader keeps any withdrawal
-            self._send(tokens[start : start + ENTRY_FILES])
         others = [op for op in self.record.sent if op.group == CLUSTER_SETTINGS]
         ops, kept = due(others, asyncio.run(self._settings()))
+        # In parts, since a backup from before `keel admin finish-upgrade` takes only some.
+        scopes = {op.name: msgspec.json.decode(op.value, type=Grant).scopes for op in tokens}
+        ended, live = ([op for op in tokens if bool(scopes[op.name]) is it] for it in (False, True))
+        restricting = [op for op in ops if op.name.startswith(RESTRICTED_SETTING)]
         # A restore may have revived sign-ins, also under rules that this folder does not know.
-        self._send([*ops, SignOut()])
+        rest: list[Set | SignOut] = [*(op for op in ops if op not in restricting), SignOut()]
+        parts: list[Sequence[Set | SignOut]] = [live, ended, rest, restricting]
+        rejections = []
+        for part in parts:
+            for start in range(0, len(part), ENTRY_FILES):  # the leader keeps any withdrawal
+                try:
+                    self._send(part[start : start + ENTRY_FILES])
+                except Forbidden:
+                    raise
+                except Rejected as error:
+                    rejections.append(error)
+        if rejections:
+            raise Rejected(f"{rejections[0]}\nthen run `keel admin resend` again")
         return kept
 
     def _take_up_withdrawals(self) -> None:

@@ -21,6 +21,7 @@ from keelmirror.node.disk_work import DiskWork
 from keelmirror.node.send_queue import SendQueue
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.verify.leaves import RELEASE_BYTES, Release, State, own_key
+from keelmirror.verify.lost import LOST_SETTINGS
 from keelmirror.verify.records import DOUBT_BYTES, Record
 
 log = logging.getLogger(__name__)
@@ -312,6 +313,8 @@ class GuardedBlobStore:
                 stray = bool(view.tombstone(digest))
             else:
                 stray = not (found := view.blob(digest)) or found[0] in _UNCACHED
+                if found and found[0] is State.DELETED:  # the last copy, for an undo
+                    stray = not view.setting(LOST_SETTINGS, digest.hex())
             if stray:
                 strays.append(digest)
         if strays:

@@ -1,4 +1,4 @@
-"""The one way by which a mirror gives out held bytes: to a replica whose restore has lost them."""
+"""The one way by which a mirror gives out held or deleted bytes: to a replica that lost them."""
 
 import asyncio
 from collections.abc import AsyncGenerator, Sequence
@@ -19,6 +19,7 @@ from keelmirror.wire.frames import INLINE_LIMIT
 from keelmirror.wire.http import Caller
 
 HELD = "/v1/held/"  # GET, with a digest in hex
+UNSERVED = State.HELD, State.DELETED
 
 
 async def serve_held(guarded: GuardedBlobStore, request: web.Request) -> web.StreamResponse:
@@ -26,7 +27,7 @@ async def serve_held(guarded: GuardedBlobStore, request: web.Request) -> web.Str
 
     def size() -> int | None:
         found = (view := guarded.signed_catalog.view()).blob(digest)
-        is_due = found and found[0] is State.HELD and view.setting(LOST_SETTINGS, digest.hex())
+        is_due = found and found[0] in UNSERVED and view.setting(LOST_SETTINGS, digest.hex())
         return found[1] if found and is_due else None
 
     if (length := size()) is None or guarded.store.missing([digest]):

@@ -103,10 +103,6 @@ class Monitor:
         answers = [NO_ANSWER if it.task and it.asked <= overdue else it.answer for it in probes]
         return assess(peers, answers, self._signed_catalog.config.max_age, time.time())
 
-    def last_status(self, url: str) -> Status | None:
-        answer = self._probes.get(url, _Probe()).answer
-        return answer if isinstance(answer, Status) else None
-
     def versions(self) -> dict[str, int]:
         """What each URL last reported. A node that has fallen silent still has that much."""
         return {url: probe.version for url, probe in self._probes.items()}

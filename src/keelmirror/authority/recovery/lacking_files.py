@@ -42,6 +42,10 @@ async def count_lacking_files(
                 it for it in some if type(it) is Entry and absent.intersection(blobs_named([it]))
             ]
             owners = [it for it in owners if not it.is_freed]  # which do without their manifests
+            # Whoever has deleted a lost file has given it up.
+            owners = [
+                it for it in owners if not (it.is_kept and lost_files.is_lost(view, it.digest))
+            ]
             files += len(owners)
             first += [str(Target.of(entry)) for entry in owners[: NAMED - len(first)]]
             digests += (it.digest for it in islice(absent, lost_files.MOST - len(digests)))

@@ -204,6 +204,12 @@ class Chooser:
             if self._ask.undo and any(it.is_freed and it.state is State.DELETED for it in files):
                 return self._choice(target, "refused", "its bytes are freed: publish it again")
             return self._choice(target, "unchanged", _state_of(files))
+        if (
+            self._ask.undo
+            and self._has_losses
+            and any(is_lost(self._view, it.digest) for it in meant)
+        ):
+            return self._choice(target, "refused", "a restore has lost its bytes: publish it again")
         if not self._ask.undo and (indexes := found.indexes.get(name)):
             if others := indexes - whole:
                 return self._choice(target, "refused", f"the index {min(others)} has it")

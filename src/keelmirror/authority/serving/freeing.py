@@ -12,19 +12,18 @@ from functools import partial
 from itertools import islice
 
 from keelmirror.authority.blobs.origin import OriginStore
-from keelmirror.authority.replication.epochs import epoch_of
 from keelmirror.authority.replication.sequencer import Deposed, Sequencer, WriteJob
 from keelmirror.authority.rules import deleting
 from keelmirror.authority.rules.deleting import FREED_IN, UNFREED, Unfreed
 from keelmirror.authority.rules.plan import DeltaPlan
 from keelmirror.authority.rules.steps import Edit
 from keelmirror.authority.serving.pruned_copies import are_upstream
+from keelmirror.authority.serving.witnesses import Witnesses
 from keelmirror.blobs.store import DiskTrouble
-from keelmirror.catalog.comparing import LEFT_OUT, left_out
+from keelmirror.catalog.comparing import left_out
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target
-from keelmirror.node.monitor import Monitor, members
 from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.trust.clock import SYSTEM
 from keelmirror.verify.leaves import AuditEvent, Entry, decode_leaves, setting_key
@@ -50,7 +49,7 @@ class Freer:
     ) -> None:
         self._origin, self._sequencer, self._awaits_merge = origin, sequencer, awaits_merge
         self._catalog, self._caller = origin.signed_catalog, origin.signed_catalog.caller()
-        self._monitor = Monitor(self._catalog)
+        self.witnesses = Witnesses(self._catalog, sequencer)
         self._known: object = None  # what the unfreed projects were last read after
         self._asking, self._turns = set[Target](), asyncio.Semaphore(PROJECTS_AT_ONCE)
         self._unanswered, self._absent = set[Target](), list[str]()
@@ -61,8 +60,8 @@ class Freer:
             return ""
         if self._absent:
             return (
-                f"no deleted bytes are freed until {', '.join(self._absent)} is back, since the"
-                " restore has left that out: start it, or remove it"
+                f"no deleted bytes are freed until {', '.join(self._absent)} is back, since that"
+                " may know of an undo which the replicas have lost: start it, or remove it"
             )
         if names := sorted(map(str, self._unanswered)):
             return f"pruned copies are not freed until their upstream answers, as for {names[0]}"
@@ -84,18 +83,20 @@ class Freer:
                 continue
             hour = time.monotonic() // (SEARCH_AGES * self._catalog.config.max_age)
             version, last, latest = self._look()
-            if self._known != (sequencer.term, hour, last):
-                self._known = sequencer.term, hour, last
+            if self._known != (
+                state := (sequencer.term, hour, last, left_out(self._catalog.view()))
+            ):
+                self._known = state
                 waiting = await asyncio.to_thread(self._read_unfreed) if last else []
             due = [it for it in waiting if it[1].since <= latest]
             self._unanswered &= {project for project, _ in due}
-            with suppress(Deposed):
-                absent = await self._left_out(sequencer)
-                self._absent = absent if due else []
-                if not due:
-                    self.freed_for = version
-                elif not absent and (due := [it for it in due if it[0] not in self._asking]):
-                    self._known = None
+            # Once the keeping time has passed since this replica's start, it waits for no mirror.
+            self._absent = self.witnesses.awaited(latest) if due else []
+            if not due:
+                self.freed_for = version
+            elif not self._absent and (due := [it for it in due if it[0] not in self._asking]):
+                self._known = None
+                with suppress(Deposed):
                     await self._free(sequencer, due, latest)
 
     def _look(self) -> tuple[int, object, int]:
@@ -108,22 +109,6 @@ class Freer:
         events = (it for _, key in islice(view.acts("repair"), 1) for it in view.at(key))
         is_early = any(isinstance(it, AuditEvent) and it.time > latest for it in events)
         return view.version, next(view.acts("delete"), None), -1 if is_early else latest
-
-    async def _left_out(self, sequencer: Sequencer) -> list[str]:
-        """The members that may know of an undo which this catalog lacks."""
-        if not (names := left_out(self._catalog.view())):
-            return []
-        await self._monitor.health()
-        epoch = epoch_of(self._catalog.view())
-        peers = (it for some in members(self._catalog).values() for it in some if it.name in names)
-        statuses = ((it.name, self._monitor.last_status(it.url)) for it in peers)
-        absent = [name for name, it in statuses if not it or it.version < epoch or it.awaits_merge]
-        if len(absent) < len(names):
-            rest = " ".join(absent).encode()
-            await sequencer.submit(WriteJob([Edit(lambda it: it.put_setting(*LEFT_OUT, rest))]))
-            self._known = None
-            return names  # what they have brought is read first
-        return absent
 
     def _read_unfreed(self) -> list[tuple[Target, Unfreed]]:
         with self._catalog.catalog.private_view() as view:

@@ -22,7 +22,7 @@ from keelmirror.blobs.store import DiskTrouble
 from keelmirror.catalog.view import View
 from keelmirror.consensus.driver import LogStatus
 from keelmirror.ecosystems.targets import Target
-from keelmirror.node.held_blobs import HeldSource
+from keelmirror.node.held_blobs import UNSERVED, HeldSource
 from keelmirror.node.pulling import BlobSource, NodeSource, copy_blobs
 from keelmirror.node.server import reply
 from keelmirror.node.serving import Arrival
@@ -335,7 +335,8 @@ class BlobInventory:
         return await self._still_wanted(blobs)
 
     def _is_held(self, blob: Blob) -> bool:
-        return self._signed_catalog.view().blob(blob.digest) == (State.HELD, blob.size)
+        found = self._signed_catalog.view().blob(blob.digest)
+        return bool(found and found[0] in UNSERVED and found[1] == blob.size)
 
     async def _still_wanted(self, blobs: list[Blob]) -> list[Blob]:
         pace, left = TimeSlicer(), []

@@ -38,11 +38,15 @@ async def _restarting(chore: Chore) -> None:
 
 class Stores:
     def __init__(
-        self, origin: OriginStore, inventory: BlobInventory, leading: Callable[[], bool]
+        self,
+        origin: OriginStore,
+        inventory: BlobInventory,
+        leading: Callable[[], bool],
+        may_erase: Callable[[int], bool],
     ) -> None:
         self._stores, self._offloader = origin.stores, Offloader(origin, inventory, leading)
         self._upkeep = [
-            StoreUpkeep(store, origin.signed_catalog, self._offloader, leading)
+            StoreUpkeep(store, origin.signed_catalog, self._offloader, leading, may_erase)
             for store in self._stores
         ]
         config = origin.signed_catalog.config

@@ -9,7 +9,7 @@ from itertools import islice
 
 from keelmirror.authority.blobs.stores.answers import StoreError
 from keelmirror.authority.blobs.stores.bucket import PART_BYTES
-from keelmirror.authority.blobs.stores.contents import is_admitted, is_erasable
+from keelmirror.authority.blobs.stores.contents import freed_at, is_admitted, is_erasable
 from keelmirror.authority.blobs.stores.store import ObjectStore
 from keelmirror.authority.replication.epochs import owns_stores
 from keelmirror.authority.rules.deleting import FREED_IN
@@ -41,7 +41,9 @@ class StoreUpkeep:
         signed_catalog: SignedCatalog,
         offloader: Offloader,
         leading: Callable[[], bool],
+        may_erase: Callable[[int], bool] = lambda freed: True,  # what was freed at that time
     ) -> None:
+        self._may_erase = may_erase
         self._store, self._offloader, self._leading = store, offloader, leading
         self._view, self._max_age = signed_catalog.view, signed_catalog.config.max_age
         self._erased = self._view().version  # the audit finds what is older
@@ -89,8 +91,13 @@ class StoreUpkeep:
         self._uploads_due, self._store.unerased = False, NOT_OWNED if is_due else ""
 
     def _is_claimed(self, digest: bytes) -> bool:
-        """A publish under way may name a revoked file's attachment again, and needs its copy."""
-        return digest in self._store.claimed and not self._view().tombstone(digest)
+        """A publish under way may name a revoked file's attachment again, and needs its copy.
+
+        So may a publish that this catalog has lost.
+        """
+        view = self._view()
+        is_unsure = view.is_freed(digest) and not self._may_erase(freed_at(view, digest))
+        return (digest in self._store.claimed or is_unsure) and not view.tombstone(digest)
 
     async def _note_revoked(self) -> None:
         pace, version = TimeSlicer(), self._view().version
