@@ -25,7 +25,7 @@ We first counted a Maven snapshot as one version like any other. Three branches'
 We also first kept only a kept version's last build. That deletes `+cpu` for `+cu118`, and one platform's classifier for another's, so builds only compete within a variant.
 
 What a folder import or a large publish saved under 0.6.0 has no mark. It goes by date as before, but for the release that a plain install takes.
-Go's retractions are in a file that the chooser does not read, so a retracted version counts.
+Go's retractions are read from the replica's disk, so a retracted version still counts if the highest go.mod has moved to the object stores.
 
 ## Replaceable
 

@@ -5,8 +5,9 @@ import pytest
 from tests.deleting.commands import delete, prune
 from tests.support.agent import RunningAgent
 from tests.support.cargo import crate
-from tests.support.golang import module_zip
+from tests.support.golang import module_files, module_zip
 from tests.support.maven import GROUP, Repository
+from tests.support.packages import npm_tarball
 
 MAVEN = f"/maven/{GROUP.replace('.', '/')}"
 # How to build a version, and the addresses of the listing and of a file.
@@ -74,3 +75,23 @@ def test_it_is_still_recognised_at_another_repositorys_address(shared_cluster, t
         url = f"{theirs.url}{MAVEN.removeprefix('/maven')}/known/1/known-1.jar"
         answer = agent.get(url, User_Agent="Apache-Maven/3", Keel_Installer="1")
     assert answer.status == 404 and b"deleted" in answer.body, answer
+
+
+def test_a_version_that_bundles_a_stopped_package_takes_no_place(shared_cluster, tmp_path):
+    shared_cluster.publish(npm_tarball(tmp_path, "worm"))
+    for version, inner in (
+        ("1.0.0", None),
+        ("2.0.0", {"fine": "1.0.0"}),
+        ("3.0.0", {"worm": "1.0.0"}),
+    ):
+        shared_cluster.publish(npm_tarball(tmp_path, "carrier", version, bundled=inner))
+    shared_cluster.revoke("pkg:npm/worm@1.0.0")
+    assert prune(shared_cluster, "npm/carrier", 1)["deleted"] == ["pkg:npm/carrier@1.0.0"]
+
+
+def test_nor_does_one_that_go_retracts(shared_cluster, tmp_path):
+    path, retraction = "acme.example/sorry", "retract [v1.2.0, v1.2.1]\n"
+    for version in "v1.0.0", "v1.1.0", "v1.2.0", "v1.2.1":
+        files = module_files(path, version, more=retraction * (version == "v1.2.1"))
+        shared_cluster.publish(module_zip(tmp_path / version, path, version, files))
+    assert prune(shared_cluster, f"golang/{path}", 1)["deleted"] == [f"pkg:golang/{path}@v1.0.0"]

@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from keelmirror.wire.writes import Publish, Tag
 from tests.deleting.commands import (
@@ -347,3 +348,22 @@ def test_a_machine_that_has_had_a_pruned_copy_gets_it_again(make_cluster, upstre
         fetch(cluster, target, home="warm")
         assert prune(cluster, "pypi/warm", 0)["deleted"] == [target]
     fetch(cluster, target, home="warm")
+
+
+def test_a_freed_copy_comes_back_with_its_age_and_its_waiver(make_cluster, upstream):
+    def apply(rules):
+        (path := cluster.base / "policy.toml").write_text(rules)
+        cluster.keel("policy", "apply", path, "--yes")
+
+    cluster = make_cluster(mirrors=1, **upstream.options)
+    upstream.add_npm("waived", uploaded="", fields={"license": "AGPL-3.0-only"})
+    fetch(cluster, target := "pkg:npm/waived@1.0.0")
+    apply(rules := 'deny-licenses = ["AGPL-3.0-only"]\n')
+    cluster.keel("waive", target, "--for", 3600, "--reason", "bought")
+    delete(cluster, target)
+    keep_deleted(cluster, 0)
+    apply(f"{rules}grace = 60")
+    intake = cluster.node_config(name := cluster.names("intake")[0]).intake
+    cluster.configure(name, intake=replace(intake, min_age=3600))
+    cluster.restart(name)
+    fetch(cluster, target, home="later")

@@ -400,7 +400,8 @@ class Authority:
         require_readable(view, grant, read_targets(ask.targets) if view.restrictions else ())
         question = ask, require_prefix(view, grant, ask.prefix)
         del view  # a slow reader must not keep a version of the catalog open
-        return await stream_from(request, "keelmirror.authority.serving.choosing", question, folder)
+        module, blobs = "keelmirror.authority.serving.choosing", self.origin.store.folder
+        return await stream_from(request, module, question, folder, blobs)
 
     async def _leader(self, request: web.Request) -> web.Response:
         return reply(self._sequencer().lead())

@@ -1,9 +1,11 @@
 """How each ecosystem's users count versions, and which one a plain install takes."""
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
+from typing import Any
 
 from keelmirror.ecosystems import ecosystem, semver
+from keelmirror.ecosystems.golang.modfiles import retractions
 from keelmirror.ecosystems.golang.paths import pseudo_time
 from keelmirror.ecosystems.golang.versions import precedence
 from keelmirror.ecosystems.maven.paths import tail_of
@@ -34,6 +36,10 @@ class Counting:
     def part(self, file: Entry) -> str:
         """Which of the parts that make a version whole it is, if any."""
         return "code" if file.role is FileRole.CODE else ""
+
+    def retracted(self, files: Collection[Entry], read: Callable[[Entry], bytes]) -> set[str]:
+        """The versions that a later one takes back. `read` gives nothing for an absent file."""
+        return set()
 
     def defaults(self, versions: Collection[str], tags: Mapping[str, str]) -> set[str]:
         """Those that an install takes which names no version."""
@@ -85,6 +91,16 @@ class _Go(Counting):
 
     def is_snapshot(self, version: str) -> bool:
         return bool(pseudo_time(version))
+
+    def retracted(self, files: Collection[Entry], read: Callable[[Entry], bytes]) -> set[str]:
+        order: Any = self._kind.version_order
+        exact = [it for it in files if self._kind.is_exact(it.version)]
+        mods = (it for it in exact if it.filename.endswith(".mod") and "+" not in it.version)
+        highest = max(mods, key=lambda it: precedence(it.version), default=None)
+        spans = retractions(read(highest).decode(errors="replace")) if highest else []
+        spans = [it for it in spans if all(map(self._kind.is_exact, it))]
+        versions = {it.version for it in exact}
+        return {it for it in versions for a, b in spans if order(a) <= order(it) <= order(b)}
 
     def defaults(self, versions: Collection[str], tags: Mapping[str, str]) -> set[str]:
         """The go command passes over +incompatible ones if the highest other has a go.mod."""

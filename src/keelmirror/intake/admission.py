@@ -292,7 +292,9 @@ class Admitter:
         await self._screened()
         registry, (files, *_) = await self._release(target)
         named = [each for each in files if target.filename in (None, each.filename)]
-        if not (wanted := [each for each in named if not reconciler.barred(each)]):
+        # A copy that was deleted has served its minimum age, whatever upstream says of it now.
+        aged = {name for name, it in reconciler.known(target).entries.items() if it.deletion}
+        if not (wanted := [it for it in named if it.filename in aged or not reconciler.barred(it)]):
             if registry.source and not named:
                 step = f"leave it out of `keel up --upstream-names '{registry.name}=NAMES'`"
                 why = f"the upstream {registry.source}, whose name it is, does not have it"

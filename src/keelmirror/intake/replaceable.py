@@ -71,9 +71,13 @@ async def replaceable(
         leaf = reconciler.project(project)
         upstream = leaf and registries.named(project.ecosystem, leaf.source)
         files = [it for some in copies.values() for it in some if project.includes(it)]
-        if not (upstream and files) or registries.is_private(project):
+        is_barred = registries.is_private(project) or registries.is_misplaced(project)
+        if is_barred or not (upstream and files):  # so it would not be admitted again
             return
-        offered = {it.filename: it for it in await _offered(upstream.registry, files)}
+        files = [it for it in files if not reconciler.is_own_build(Target.of(it))]
+        offered = (
+            {it.filename: it for it in await _offered(upstream.registry, files)} if files else {}
+        )
 
         async def one(file: Entry) -> None:
             if await _is_same(upstream.registry, offered.get(file.filename), file):

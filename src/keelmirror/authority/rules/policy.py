@@ -111,6 +111,11 @@ def _objections(plan: Overlay, key: bytes, entry: Entry) -> Iterator[tuple[str, 
             ):
                 why = f"{SEVERITY}: {said.id} is {said.severity}"
                 yield f"{SEVERITY} {said.id}", why, flaw.version > version
+    if entry.is_freed and policy.deny_licenses:  # its waiver still covers it when it comes back
+        waived = (
+            it for it in holds_in(entry) if it.id == LICENSE and it.status is HoldStatus.ENDED
+        )
+        yield from ((it.id, it.reason.removeprefix(BY_POLICY), False) for it in waived)
     if not entry.has_bytes or not policy.deny_licenses:
         return
     if (key, entry.digest) not in plan.licenses:  # only a pass or an admission reads it

@@ -15,12 +15,14 @@ from typing import Any
 
 from keelmirror.authority.rules.lost_files import is_lost
 from keelmirror.authority.serving.superseded import Act, LastActs, Ranking
+from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import BLOB, digest_in, is_linked, is_tag, version_of
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.versions import ProjectVersions, Version, is_removed
+from keelmirror.node.bundled import inside
 from keelmirror.node.long_answers import write_parts
 from keelmirror.node.restrictions import limited
 from keelmirror.node.usage import projects_below, read_versions
@@ -28,6 +30,7 @@ from keelmirror.trust.restrictions import ReadAccess
 from keelmirror.verify.leaves import Deletion, Entry, State
 from keelmirror.verify.lost import ANY_LOST
 from keelmirror.verify.seals import INTAKE_SETTINGS, Announcement
+from keelmirror.verify.verdict import BY_POLICY, as_installed
 from keelmirror.wire.deleting import HINT_BYTES, Choice, Choose
 from keelmirror.wire.messages import decode
 from keelmirror.wire.writes import MAX_DELETED
@@ -106,11 +109,13 @@ class _Project(ProjectVersions):
 
 
 class Chooser:
-    def __init__(self, view: View, ask: Choose) -> None:
+    def __init__(self, view: View, ask: Choose, store: BlobStore | None = None) -> None:
+        self._store = store
         self._view, self._ask, self._served = view, ask, set(ask.served)
         self._taken: list[_Taken] = []
         self._publishes = LastActs(view, "publish")
         self._returns = self._publishes, LastActs(view, "undelete")
+        self._stopped: dict[Target, bool] = {}
         self._has_losses = bool(view.setting(*ANY_LOST))
 
     def rows(self) -> Rows:
@@ -226,7 +231,7 @@ class Chooser:
         keep, taken = self._ask.keep, list[_Taken]()
         if len(names) <= keep:
             return
-        ranking = Ranking(found, names, partial(self._is_whole, found))
+        ranking = Ranking(found, names, partial(self._is_whole, found), self._read)
         names = yield from ranking.superseded(keep, self._publishes)
         defaults = ranking.defaults() if keep else set()
         latest = time.time() - self._ask.older_than if self._ask.older_than else float("inf")
@@ -244,13 +249,28 @@ class Chooser:
         self._take(found, taken)
 
     def _is_whole(self, found: _Project, name: str) -> bool:
-        """Whether a restore has lost none of its bytes."""
+        """Whether it bundles nothing that is stopped, and a restore has lost none of its bytes."""
+        for file in (it for it in found.all[name].stored if it.bundles):
+            copies = inside(self._store, file) if self._store else None
+            if copies is None or any(map(self._is_stopped, copies)):
+                return False
         if not self._has_losses:
             return True
         versions = [found.all[it] for it in found.closure(name)]
         digests = [it for version in versions for file in version.stored for it in file.digests]
         digests += (it for version in versions for it in version.links.parts)
         return not any(is_lost(self._view, it) for it in digests)
+
+    def _is_stopped(self, copy: Target) -> bool:
+        if copy not in self._stopped:
+            leaves = [it for key in copy.wider_keys for it in self._view.at(key)]
+            leaves += (it for _, it in self._view.leaves(copy.prefix))
+            verdict = copy.verdict(as_installed(leaves))
+            self._stopped[copy] = verdict.stopped and not verdict.reason.startswith(BY_POLICY)
+        return self._stopped[copy]
+
+    def _read(self, file: Entry) -> bytes:
+        return bytes((self._store and self._store.read(file.digest)) or b"")
 
     def _is_back(self, found: _Project, name: str, since: float) -> Generator[None, None, bool]:
         """Whether a deletion of it has ended since then. That leaves its date as it was."""
@@ -351,4 +371,5 @@ def _hints(files: Iterable[Entry]) -> list[bytes]:
 
 if __name__ == "__main__":
     question, access = decode(sys.stdin.buffer.read(), tuple[Choose, ReadAccess])
-    write_parts(Chooser(limited(Catalog(Path(sys.argv[1])).view(), access), question).rows())
+    catalog, blobs = Catalog(Path(sys.argv[1])), BlobStore(Path(sys.argv[2]), durable=True)
+    write_parts(Chooser(limited(catalog.view(), access), question, blobs).rows())

@@ -48,9 +48,13 @@ class Ranking:
     """Of some stored versions of one project, by their identities."""
 
     def __init__(
-        self, found: ProjectVersions, names: list[str], is_whole: Callable[[str], bool]
+        self,
+        found: ProjectVersions,
+        names: list[str],
+        is_whole: Callable[[str], bool],
+        read: Callable[[Entry], bytes],
     ) -> None:
-        """`is_whole` says whether none of a version's bytes is lost."""
+        """`is_whole` is False if a version's bytes are lost, or it bundles a stopped package."""
         self._found, self._counting = found, counting(found.project.ecosystem)
         self._files = files = {it: found.all[it].stored for it in names}
         self._spelled = {name: it[0].version for name, it in files.items()}
@@ -60,6 +64,8 @@ class Ranking:
         needed = set[str]().union(*parts.values())
         # One without its jar or its zip is of no use, in a project that has those.
         self._usable = {it for it in self._sound if parts[it] == needed and not self._is_yanked(it)}
+        retracted = self._counting.retracted([it for some in files.values() for it in some], read)
+        self._usable -= {*map(found.identity, retracted)}
 
     def _is_unstopped(self, name: str) -> bool:
         version = self._found.all[name]
