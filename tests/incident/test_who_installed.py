@@ -290,3 +290,70 @@ def test_a_far_mirror_has_the_report_of_a_machine_that_cannot_send_it_again(
     with distant(int(port), 100) as far:
         install(shared_cluster, project, "runner", "--no-agent", mirrors=[f"{start}:{far}"])
         await_places(shared_cluster, {("runner", "app")}, "pkg:npm/afar")
+
+
+@pytest.mark.parametrize("options", [[], ["--no-gate"]], ids=["gate", "no gate"])
+def test_a_dry_run_makes_nothing_gone(shared_cluster, tmp_path, options):
+    with (trial := Trial(shared_cluster, tmp_path, "npm")).stack:
+        trial.publish(
+            npm_tarball(trial.dist, trial.name), npm_tarball(trial.dist, f"{trial.name}2")
+        )
+        (trial.project / "package.json").write_text("{}")
+        for words in ([trial.name], ["--dry-run"]):
+            trial.keel("run", *options, "--", "npm", "install", "--no-audit", *words)
+        (trial.project / "later").mkdir()  # whose report comes after the dry run's
+        (trial.project / "later/package.json").write_text("{}")
+        trial.run("npm", "install", "--no-audit", f"{trial.name}2", cwd=trial.project / "later")
+        eventually(lambda: places(shared_cluster, f"pkg:npm/{trial.name}2"))
+        rows = answer(shared_cluster, f"pkg:npm/{trial.name}")["installs"]
+        assert [it["gone"] for it in rows] == [None]
+
+
+def test_a_machine_of_the_same_name_makes_nothing_gone(shared_cluster, tmp_path):
+    tarballs = {it: npm_tarball(tmp_path, f"of-{it}") for it in ("ana", "bo")}
+    shared_cluster.publish(*tarballs.values())
+    for name, tarball in tarballs.items():
+        project = lock(tmp_path / "app", tarball)
+        install(shared_cluster, project, "ubuntu", "--no-agent", home=f"home-{name}")
+        await_places(shared_cluster, {("ubuntu", "app")}, f"pkg:npm/of-{name}")
+        project.rename(tmp_path / name)  # each has its own disk
+    assert answer(shared_cluster, "pkg:npm/of-ana")["installs"][0]["gone"] is None
+
+
+def test_a_machines_report_of_one_package_does_not_hide_its_download_of_another(
+    shared_cluster, tmp_path
+):
+    told, *untold = (npm_tarball(tmp_path, *it) for it in (["told"], ["told", "2.0.0"], ["untold"]))
+    shared_cluster.publish(told, *untold)
+    install(shared_cluster, lock(tmp_path / "app", told), "laptop", "--no-agent")
+    await_places(shared_cluster, {("laptop", "app")}, "pkg:npm/told")
+    assert answer(shared_cluster, "pkg:npm/told", "pkg:npm/untold")["complete"]
+    fetched = ["pkg:npm/told@2.0.0", "pkg:npm/untold@1.0.0"]
+    shared_cluster.keel("fetch", *fetched, "--to", tmp_path / "to", env={"KEEL_MACHINE": "laptop"})
+    found = answer(shared_cluster, "pkg:npm/told", "pkg:npm/untold")
+    assert found["unreported_packages"] == {"laptop": fetched} and not found["complete"]
+
+
+def test_a_digest_that_is_revoked_is_not_called_never_stopped(shared_cluster, tmp_path):
+    shared_cluster.publish(*(files := [wheel(tmp_path, f"by-digest-{it}") for it in "ab"]))
+    bad, good = (f"sha256:{sha256(it.read_bytes()).hexdigest()}" for it in files)
+    shared_cluster.revoke(bad, "--wait")
+    assert answer(shared_cluster, "--after-stop", bad, good)["never_stopped"] == [good]
+
+
+@pytest.mark.parametrize("words", [["install"], ["run", "--", "npm", "ci", "--no-audit"]])
+def test_a_machine_that_ends_with_its_command_is_on_record(shared_cluster, liar, tmp_path, words):
+    with (trial := Trial(shared_cluster, tmp_path, "npm")).stack:
+        trial.publish(tarball := npm_tarball(trial.dist, trial.name))
+        trial.env["KEEL_MIRRORS"], confirmed = liar.url, []
+
+        async def confirm_late(liar, request, body):
+            if request.path == REPORT:
+                await asyncio.sleep(0.2)
+                confirmed.append(True)
+
+        liar.lie = confirm_late
+        trial.run("true")
+        trial.keel(*words, cwd=lock(trial.project / "app", tarball))
+        # On a busy machine the wait may run out, which leaves the report in the outbox.
+        assert any(tmp_path.glob("**/reports/[0-9a-f]*")) or confirmed

@@ -1,6 +1,9 @@
 """What `keel run` reports of the tools that lay no tree, and of commands that go on."""
 
+import json
+import shutil
 import subprocess
+import sys
 
 import pytest
 
@@ -8,7 +11,7 @@ from tests.support import cargo, golang, maven
 from tests.support.cluster import running_cluster
 from tests.support.golang import HOST, Proxy
 from tests.support.maven import GROUP, Repository, needing
-from tests.support.packages import wheel
+from tests.support.packages import npm_tarball, wheel
 from tests.support.paths import Trial
 from tests.support.reports import await_places, places
 
@@ -88,3 +91,75 @@ def test_a_server_that_has_installed_from_its_cache_is_reported_while_it_runs(si
             assert server.poll() is None
         finally:
             server.communicate(b"\n")
+
+
+def test_a_script_that_has_installed_in_another_folder_is_reported_while_it_runs(site, trial):
+    trial.publish(wheel(trial.dist, trial.name, "1.0"))
+    install = f"{shutil.which('uv', path=trial.env['PATH'])} pip install -q {trial.name}"
+    for folder in ("cold", "cached"):
+        (trial.project / folder).mkdir()
+        trial.plain("uv", "venv", "-q", "--python", sys.executable, f"{folder}/backend/.venv")
+    trial.run("sh", "-c", f"cd backend; {install}", cwd=trial.project / "cold")
+    command = *site.program, "run", "--", "sh", "-c", f"cd backend; {install}; read line"
+    place = {"cwd": trial.project / "cached", "env": trial.env}
+    with subprocess.Popen(command, stdin=subprocess.PIPE, **place) as server:
+        try:
+            await_places(site, BOTH, f"pkg:pypi/{trial.name}")
+            assert server.poll() is None
+        finally:
+            server.communicate(b"\n")
+
+
+def cold_and_cached(trial, *command, prepare=lambda folder: folder.mkdir(), **options):
+    for folder in ("cold", "cached"):
+        prepare(trial.project / folder)
+        trial.run(*command, cwd=trial.project / folder, **options)
+
+
+def test_a_tool_that_runs_from_a_cache_is_reported(site, trial):
+    files = {"say.js": "#!/usr/bin/env node\n"}
+    tool = npm_tarball(trial.dist, trial.name, files=files, fields={"bin": "say.js"})
+    trial.publish(tool, wheel(trial.dist, trial.name, "1.0"))
+    cold_and_cached(trial, "npm", "exec", "--yes", f"{trial.name}@1.0.0")
+    uv = "uv", "run", "--no-project", "--python", sys.executable, "--with", trial.name
+    cold_and_cached(trial, *uv, "python", "-c", f"import {trial.name}", prepare=str)
+    for kind in ("npm", "pypi"):
+        await_places(site, BOTH, f"pkg:{kind}/{trial.name}")
+
+
+def test_an_install_whose_script_ran_and_failed_is_reported(site, trial):
+    scripts = {"scripts": {"postinstall": "exit 1"}}
+    trial.publish(npm_tarball(trial.dist, trial.name, fields=scripts))
+    manifest = {"dependencies": {trial.name: "1.0.0"}, "allowScripts": {trial.name: True}}
+
+    def prepare(folder):
+        maven.write(folder / "package.json", json.dumps(manifest))
+
+    cold_and_cached(trial, "npm", "install", "--no-audit", prepare=prepare, code=1)
+    await_places(site, BOTH, f"pkg:npm/{trial.name}")
+
+
+@pytest.mark.parametrize("is_locked", [True, False])
+def test_a_build_that_fails_is_reported(site, trial, is_locked):
+    cargo.equip(trial, site.index.url)
+    site.index.add(name := f"failing{int(is_locked)}")
+
+    def prepare(folder):
+        cargo.project(folder, {name: "1"}, [name])
+        maven.write(folder / "tests/broken.rs", "this is no Rust")
+        if is_locked:
+            trial.run("cargo", "generate-lockfile", cwd=folder)
+
+    cold_and_cached(trial, "cargo", "check", "--tests", prepare=prepare, code=101)
+    await_places(site, BOTH, f"pkg:cargo/{name}")
+
+
+def test_each_build_of_a_gradle_daemon_is_reported(site, trial):
+    maven.equip(trial, site.central.url)
+    site.central.add("daemons")
+
+    def prepare(folder):
+        maven.gradle_project(folder, [f"'{GROUP}:daemons:1.0.0'"])
+
+    cold_and_cached(trial, "gradle", "--daemon", "-q", "gather", prepare=prepare)
+    await_places(site, BOTH, f"pkg:maven/{GROUP}/daemons")

@@ -16,6 +16,11 @@ def install_lines(answer: Row, targets: int) -> list[str]:
     if rows:
         gone = sum(bool(it["gone"]) for it in rows)
         lines = [*_table(rows), "", f"{count(answer['machines'], 'machine')} installed it{when}."]
+        if unsure := sum(it["unsure"] for it in rows):
+            lines.append(
+                f"In {unsure:,} of {count(len(rows), 'row')}, marked ?, it was in the cache or the"
+                " daemon that the command used, and keel cannot tell whether that took it."
+            )
         if gone:
             lines.append(f"In {gone:,} of {count(len(rows), 'row')}, a later install lacked it.")
     if rows and nobody:
@@ -42,7 +47,7 @@ def _table(rows: list[Row]) -> list[str]:
             {"began": row["first"], "after": f"{row['seconds_after']:,.1f} s"} if is_after else {}
         )
         texts = (inert(more.get(it) or row[it] or "-") for it in columns)
-        cells.append([*texts, inert(_few(row["packages"]))])
+        cells.append([*texts, "? " * row["unsure"] + inert(_few(row["packages"]))])
     return table(cells)
 
 

@@ -70,10 +70,12 @@ def reports_of(
     installed: Sequence[Package] = (),
     whole: Iterable[tuple[str, Path]] = (),
     refused: Iterable[str] = (),
+    unsure: Sequence[Package] = (),
 ) -> list[Report]:
     """`began` is by the wall clock, of which only the time that has passed since is believed.
 
     `whole` has the trees that have nothing but what is `installed`, each with its ecosystem.
+    What is `unsure` was at hand for the command, which may not have taken it.
     """
     now = link.trusted.now() or link.clock.wall()
     when = max(now - max(link.clock.wall() - int(began * 1000), 0), 0)
@@ -82,16 +84,32 @@ def reports_of(
     for name in refused:
         with suppress(UsageError):  # a local archive may state any name
             stopped.append(package_of(parse_target(name)))
-    kinds = _tags(whole) if len(installed) <= MAX_PACKAGES else ""
+    kinds = _tags(link, whole) if len(installed) <= MAX_PACKAGES else ""
     reports = [Report(*place, False, kinds, it) for it in _packed(installed, or_empty=bool(kinds))]
+    reports += (Report(*place, False, installs.UNSURE, it) for it in _packed(unsure))
     return reports + [Report(*place, True, "", it) for it in _packed(stopped)]
 
 
-def _tags(trees: Iterable[tuple[str, Path]]) -> str:
+def _tags(link: Link, trees: Iterable[tuple[str, Path]]) -> str:
+    """No other machine has the same, although it may have this one's name and folders."""
     paths = dict[str, bytes]()
     for kind, path in sorted({(kind, os.path.realpath(bytes(it))) for kind, it in trees}):
         paths[kind] = paths.get(kind, b"") + path + b"\0"
-    return " ".join(f"{kind}:{sha256(it).hexdigest()[:10]}" for kind, it in paths.items())
+    own = _machine_id(link) if paths else b""
+    return " ".join(f"{kind}:{sha256(own + it).hexdigest()[:10]}" for kind, it in paths.items())
+
+
+def _machine_id(link: Link) -> bytes:
+    """Of the home, which may be a copy, and so also of its token and its first network card."""
+    path, home = link.trusted.folder / "id", os.urandom(16)
+    with suppress(OSError):
+        if not path.exists():
+            replace_file(path, home, sync=False)
+        home = path.read_bytes() or home
+    card = b""
+    with suppress(OSError, ValueError):
+        card = min(Path("/sys/class/net").glob("*/device")).with_name("address").read_bytes()
+    return home + card + link.rights.holder.encode()
 
 
 def _packed(packages: Sequence[Package], *, or_empty: bool = False) -> Iterable[bytes]:

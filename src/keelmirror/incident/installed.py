@@ -9,7 +9,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from keelmirror.config import ClientConfig, Peer
-from keelmirror.ecosystems.targets import Target
+from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, KeelError
 from keelmirror.incident.queries import ANSWER_BYTES, ask_who, current_mirrors, read_bundlers
 from keelmirror.incident.stop_times import StoppedTime, stopped_times
@@ -23,6 +23,7 @@ from keelmirror.wire.installs import (
     FOR_GOOD,
     MAX_MATCHES,
     MAX_TARGETS,
+    UNSURE,
     InstallMatch,
     InstallMatches,
     InstallQuery,
@@ -33,6 +34,7 @@ from keelmirror.wire.installs import (
 from keelmirror.wire.messages import MAX_BATCH
 
 T = TypeVar("T")
+_Fetch = tuple[str, Target, bytes]  # a machine, and the name and digest of a file that it was sent
 NAMED = 10
 DATING_MS = 2000  # a beat that is dated later than this after a stop's second is not the stop's
 
@@ -46,7 +48,7 @@ class InstallAnswer:
     bundlers: Bundlers
     doubt: str
     nobody: list[str]  # the targets of which no install is on record
-    unreported: list[str]  # machines that were sent the files, and have reported nothing of them
+    unreported: dict[str, list[str]]  # machines, with what they were sent and have not reported
     unknown: list[str]  # machines with an install whose list of packages is lost
     unread: list[str]  # what else could not be looked at
     never_stopped: list[str] | None  # with `after_stop`
@@ -59,8 +61,9 @@ class InstallAnswer:
 
     def other_gaps(self) -> list[str]:
         """Those that `keel who` does not have."""
+        sent = sorted({it for each in self.unreported.values() for it in each})
         causes = {
-            "fetched it and reported no install": self.unreported,
+            f"fetched it and reported no install: {_some(sent)}": [*self.unreported],
             "reported an install without its packages": self.unknown,
         }
         return [f"{_some(it)} {cause}" for cause, it in causes.items() if it] + self.unread
@@ -69,7 +72,8 @@ class InstallAnswer:
         lacking, gaps = [each["name"] for each in self.mirrors if each["gaps"]], self.gaps()
         fields: Row = {"installs": self.installs, "machines": count_machines(self.installs)}
         fields |= {"refused": self.refused, "nobody": self.nobody, "unlisted": self.unlisted}
-        fields |= {"unreported": self.unreported, "unknown": self.unknown}
+        fields |= {"unreported": [*self.unreported], "unreported_packages": self.unreported}
+        fields |= {"unknown": self.unknown}
         fields |= {} if self.never_stopped is None else {"never_stopped": self.never_stopped}
         fields |= {"mirrors": self.mirrors, "lacking": lacking, "gaps": gaps, "complete": not gaps}
         return fields | bundler_fields(self.bundlers)
@@ -147,8 +151,9 @@ async def find_installs(
             else:
                 rows.append(row | {"gone": _gone(place, later)})
                 met.update(it.target for it in own)
-        known = {it.latest.machine for it in places if not it.latest.is_refusal}
-        met, stopped = _widened(met), _widened({it.target for it in stops})
+        digests = {name: it for each in answers.values() for name, it in each.digests.items()}
+        met, stopped = (_widened(it, digests) for it in (met, {it.target for it in stops}))
+        unreported = _unreported(fetchers, answers, query.wanted)
         has_it = {str(it) for it in given if it in met}
         return InstallAnswer(
             rows,
@@ -158,7 +163,7 @@ async def find_installs(
             bundlers,
             doubt,
             [str(it) for it in given if it not in met],
-            sorted(fetchers - known),
+            unreported,
             sorted({it.latest.machine for it in places if not it.packages}),
             unread,
             [str(it) for it in given if it not in stopped] if after_stop else None,
@@ -172,8 +177,43 @@ def _key(time: StoppedTime, after_stop: bool) -> Target:
     return time.target.release if after_stop else time.target
 
 
-def _widened(targets: set[Target]) -> set[Target]:
-    return {wider for it in targets for wider in (it, it.release, it.whole)}
+def _widened(targets: set[Target], digests: Mapping[str, list[bytes]]) -> set[Target]:
+    """All the ways to ask about them."""
+    by_bytes = {Target(digest=digest) for it in targets for digest in digests.get(str(it), ())}
+    return by_bytes | {wider for it in targets for wider in (it, it.release, it.whole)}
+
+
+def _unreported(
+    fetched: set[_Fetch], answers: Mapping[Peer, InstallMatches], wanted: Sequence[Wanted]
+) -> dict[str, list[str]]:
+    """A download is accounted for by that machine's report of its release, or of the same target
+    under another name.
+    """
+    releases, renamed = set[tuple[str, bytes]](), set[tuple[str, bytes]]()
+    targets = [parse_target(it.target) for it in wanted]
+    for answer in answers.values():
+        named = [(_reported(name), [targets[at] for at in its]) for name, its in answer.found]
+        for match in (it for it in answer.matches if not it.is_refusal):
+            for release, its in map(named.__getitem__, match.found):
+                others = (it for it in its if not release or it.whole != release.whole)
+                renamed.update((match.machine, it.prefix) for it in others)
+                releases.update([(match.machine, release.prefix)] if release else ())
+    found = defaultdict[str, set[str]](set)
+    for machine, file, digest in fetched:
+        ways = file, file.release, file.whole, Target(digest=digest)
+        if (machine, file.release.prefix) not in releases and not any(
+            (machine, it.prefix) in renamed for it in ways
+        ):
+            found[machine].add(str(file.release if file.project else file))
+    return {machine: sorted(found[machine]) for machine in sorted(found)}
+
+
+def _reported(name: str) -> Target | None:
+    """A machine may report any name, or only the start of a digest."""
+    try:
+        return parse_target(name)
+    except KeelError:
+        return None
 
 
 class _Mirrors:
@@ -248,18 +288,23 @@ def _extend(whole: InstallMatches, part: InstallMatches, first: int, count: int)
     whole.found += ((name, [first + at for at in each]) for name, each in part.found)
     whole.unlisted += part.unlisted
     whole.dates |= part.dates
+    whole.digests |= part.digests
     whole.removed |= part.removed
 
 
 async def _fetchers(
     config: ClientConfig, peers: Sequence[Peer], query: InstallQuery, timeout: float
-) -> tuple[set[str], dict[Peer, str]]:
-    """The machines that the access logs show in the wanted times, and why a mirror's are missing.
+) -> tuple[set[_Fetch], dict[Peer, str]]:
+    """The downloads that the access logs show in the wanted times, and why a mirror's are missing.
 
     A mirror sends nothing that it knows to be stopped, so a download after a stop counts from the
     end of that stop's second.
     """
-    machines, failures, wanted = set[str](), dict[Peer, str](), defaultdict[str, list[Wanted]](list)
+    fetched, failures, wanted = (
+        set[_Fetch](),
+        dict[Peer, str](),
+        defaultdict[str, list[Wanted]](list),
+    )
     for it in query.wanted:
         wanted[it.target].append(it)
 
@@ -275,12 +320,17 @@ async def _fetchers(
             if not isinstance(reply, Fetchers):
                 failures[peer] = f"its downloads were not compared: {describe(reply)}"
                 continue
-            machines.update(
-                it.machine or it.address
+            files = {digest: _reported(name) for digest, name in reply.files.items()}
+            fetched.update(
+                (
+                    it.machine or it.address,
+                    files.get(it.digest) or Target(digest=it.digest),
+                    it.digest,
+                )
                 for it in reply.fetches
                 if not query.each or is_in_time(reply.files.get(it.digest, ""), it.digest, it.last)
             )
-    return machines, failures
+    return fetched, failures
 
 
 def _merged(answers: Mapping[Peer, InstallMatches], each: bool) -> list[_Place]:
@@ -304,6 +354,7 @@ def _row(place: _Place) -> Row:
     it = place.latest
     row: Row = {"machine": it.machine, "address": it.address, "token": it.token}
     row |= {"folder": it.folder, "job": it.job, "packages": sorted(place.packages)}
+    row["unsure"] = place.wholes == {UNSURE}
     return row | {"first": utc(place.first / 1000), "last": utc(it.last / 1000)}
 
 

@@ -8,15 +8,11 @@ from contextlib import suppress
 from typing import Any
 
 from keelmirror.client.client import Client
-from keelmirror.client.reports import Outbox, package_of, reports_of, stopped_among
+from keelmirror.client.reports import PROMPT_SECONDS, Outbox, package_of, reports_of, stopped_among
 from keelmirror.errors import Refused
 from keelmirror.install.pipeline import Installed
 from keelmirror.install.trees.layout import InstallRequest
 from keelmirror.wire.installs import Package, Report
-from keelmirror.wire.pool import IDLE_SECONDS
-
-WAIT_SHARE, LEAST_WAIT = 0.015, 0.004  # of the install's time, and in seconds
-WRITING_SECONDS = 0.001  # for a request to leave on an open connection
 
 
 def packages_of(installed: Installed) -> list[Package]:
@@ -66,18 +62,14 @@ async def _report_alone(
     options: Mapping[str, Any],
     outcome: Installed | Refused,
 ) -> None:
-    """It waits very briefly, and leaves the rest to the agent that the command is about to start,
+    """It waits briefly, and leaves the rest to the agent that the command is about to start,
     or else to a process that only sends it.
     """
     if not (reports := reports_on(client, request, options, outcome)):
         return
     if not isinstance(outcome, Refused):  # or that request would find the connection taken
         await client.learn_mirrors_if_due()
-    seconds = max(WAIT_SHARE * (time.time() - _began(options)), LEAST_WAIT)
-    usual = max((link := client.link).mirrors, key=lambda it: it.delivered)
-    if link.width(usual) > 1 and time.monotonic() - usual.heard < IDLE_SECONDS:
-        seconds = WRITING_SECONDS  # it is too far for the confirmation to be worth a wait
-    is_told = await Outbox(link).send(reports, min(seconds, 1))
+    is_told = await Outbox(client.link).send(reports, PROMPT_SECONDS)
     if not is_told and (options.get("no_agent") or isinstance(outcome, Refused)):
         _start_sender()
 

@@ -318,8 +318,9 @@ def run(
             raise CommandRefused(denied or 2, lines if denied else cannot) from None
         ending = agent.finish(code, start)
         refused, lines = gate.conclude(code)
-        if refused and "exit" not in ending:
-            steps = agent.say({"denied": [it.partition(": ")[0] for it in lines]}).get("lines", ())
+        if ending and "exit" not in ending:  # the agent answers once it has sent the report
+            names = [it.partition(": ")[0] for it in lines if refused]
+            steps = agent.say({"denied": names}).get("lines", ())
             lines += [it for it in steps if it not in lines]
     except (CommandRefused, launching.GateRefused) as stop:
         tell(stop.args[1])

@@ -23,6 +23,7 @@ MAX_TARGETS, MAX_QUERY = 20_000, 16 << 20
 MAX_MATCHES = 200_000
 MAX_TEXT = 500
 FOR_GOOD = 1 << 60
+UNSURE = "unsure:"  # in place of `Report.whole`: the command may have used each of its packages
 
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]
 Time = Annotated[int, msgspec.Meta(ge=0, le=FOR_GOOD)]  # in milliseconds since 1970
@@ -94,6 +95,7 @@ class InstallMatches(msgspec.Struct):
     matches: list[InstallMatch] = []
     found: list[tuple[str, list[Index]]] = []  # package URLs, each with the `wanted` that it is
     dates: dict[int, Time] = {}  # of the first beat that it saw with each of the `stops`
+    digests: dict[str, list[bytes]] = {}  # with `each`, those of each wanted target's files
     gaps: list[str] = []  # the rest is as in `Fetchers`
     unlisted: list[str] = []
     removed: dict[str, int] = {}

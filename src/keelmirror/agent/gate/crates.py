@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from keelmirror.agent.gate.answers import Asker, Message
 from keelmirror.agent.gate.builds import for_gate
+from keelmirror.agent.gate.noting import note_batch
 from keelmirror.agent.gate.verdicts import NotKnown, Verdicts
 from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import Target
@@ -21,7 +22,8 @@ async def allowed_crates(verdicts: Verdicts, asker: Asker, question: Message) ->
     if not (caches and client.is_fresh(client.head)):
         return {"crates": {}, "unchecked": False}
     cache, locks = caches["cargo"], asker.locked_above(question["pid"])
-    wanted = [pin.release for it in locks for pin in it.pins if pin.release] or cache.projects()
+    locked = [pin.release for it in locks for pin in it.pins if pin.release]
+    wanted = locked or cache.projects()
     files = [it for each in wanted for it in cache.files_of(each)][:_MOST_AT_ONCE]
     with suppress(KeelError, TimeoutError):
         refused = await verdicts.unlisted_among(files)
@@ -34,6 +36,7 @@ async def allowed_crates(verdicts: Verdicts, asker: Asker, question: Message) ->
             return {"crates": {}, "unchecked": False}
         named = {f"{it.project}-{it.version}".lower(): pin for pin, it in pins.items()}
         named = {name: pin for name, pin in named.items() if pin not in stopped}
+        note_batch(named.values(), are_locked=bool(locked))
         return {
             "crates": {name: pin.digests[0] for name, pin in named.items()},
             "packages": {name: for_gate([pin], _WAY_OUT) for name, pin in named.items()},

@@ -70,6 +70,8 @@ class FolderJudge:
         folders = await asyncio.to_thread(read)
         packages = [it for each in folders for it in each if isinstance(it, Unpacked)]
         note_met((it.holding.path, it.holding.pins) for it in packages if it.installed)
+        in_caches = ((it.holding.path, it.holding.pins) for it in packages if not it.installed)
+        note_met(in_caches, are_installed=False)
         named = [it for each in folders for it in _by_name(each)]
         pins = [pin for it in (*packages, *named) for pin in it.holding.pins]
         new = [it for it in packages if it.installed and str(it.holding.path) in laid]

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from keelmirror.agent.gate.answers import Asker, Message
+from keelmirror.agent.gate.noting import note_batch
 from keelmirror.agent.gate.verdicts import NotKnown, Verdicts
 from keelmirror.ecosystems.pins import READ_ERRORS, Pin, digest_of
 from keelmirror.errors import Refused
@@ -44,5 +45,7 @@ async def judge_zips(verdicts: Verdicts, asker: Asker, question: Message) -> Mes
         private = f"{os.path.realpath(service.home)}/run/caches/vetted/npm/"
         cached = [it[0] for it in clear if it[0].startswith(private)]
         if not (cached and service.restores) or await service.restores.are_sound(cached):
+            if not locked:  # or else the project's map has them
+                note_batch((found[it][0] for it in clear), are_locked=False)
             return {"cleared": clear, "unchecked": False, "record": pins and verdicts.record}
     return {"cleared": [], "unchecked": False}

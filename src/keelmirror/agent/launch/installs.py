@@ -55,7 +55,9 @@ async def serve_install(
         work = asyncio.create_task(_install(service, wanted, locks, show))
         heard.add_done_callback(lambda _: work.cancel())
         installed = await work
+        reporting = service.in_background(_report(service, wanted, options, installed))
         await in_thread(messages.finish_unless_commands, installed)
+        await asyncio.wait([reporting])  # the machine may end with its job
         beating.cancel()
         report = messages.report_of(installed, wanted, options)
         if not (report["commands"] or report["leftovers"]):
@@ -63,7 +65,6 @@ async def serve_install(
         say(report | {"locks": locks.roots})
         pause = _SCRIPT_SECONDS if report["commands"] else 0
         spares_in(service.home).not_before = time.monotonic() + pause
-        service.in_background(_report(service, wanted, options, installed))
         await heard  # by when the command has the locks too
         locks.release()
         await asyncio.to_thread(messages.leave_uses, installed, service.home)
@@ -87,7 +88,7 @@ async def _report(
     outcome: pipeline.Installed | Refused,
 ) -> None:
     reports = reports_on(service.client, request, options, outcome)
-    await Outbox(service.client.link).send(reports, PROMPT_SECONDS, lingers=True)
+    await Outbox(service.client.link).send(reports, PROMPT_SECONDS)
 
 
 async def _keep_beating(say: Callable[[Message], None]) -> None:

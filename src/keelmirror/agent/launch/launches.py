@@ -127,8 +127,8 @@ class LaunchServer:
             service = await self._service_for(request.env, request.cwd, request.how, command)
             holding.enter_context(service.in_use())
             command.service, mark = service, service.withheld.mark
-            above_it = self._guard.commands.above(command.process)
-            holding.callback(RunReporter(service, command, above_it, request.cwd).end)
+            reporter = RunReporter(service, command, self._guard.commands, request.cwd)
+            holding.callback(reporter.end)
             if request.resumed:
                 say({"resumed": True})
             answer = await self._answer(request, service, command)
@@ -150,8 +150,9 @@ class LaunchServer:
                 say(_closing_words(request, service, command, mark, ending["code"]))
                 for above in self._guard.commands.above(command.process) if command.told else ():
                     above.told |= command.told
-                if denied := (await _message(reader)).get("denied"):
+                if (denied := (await _message(reader)).get("denied")) is not None:
                     command.report.note_denied(denied)
+                    await reporter.end_and_wait()
                     say({"lines": _ways_out(command, denied)})
         except OtherCluster:
             say({} if fields["how"] == "install" else {"elsewhere": True})

@@ -73,6 +73,7 @@ class Commands:
         """`in_use` is locked while any command runs, so that no cache is pruned under it."""
         self._running: dict[tuple[int, bool], Command] = {}
         self.latest: dict[str, str] = {}  # see `Launches`
+        self.daemons: dict[int, tuple[Process, set[str]]] = {}  # Gradle's, and the jars they opened
         self._lock = in_use.open("a+b")  # on NFS, only a reader can share a lock
 
     def close(self) -> None:
@@ -84,6 +85,7 @@ class Commands:
 
     def forget_ended(self) -> None:
         self._running = {key: it for key, it in self._running.items() if it.process.alive}
+        self.daemons = {pid: it for pid, it in self.daemons.items() if it[0].alive}
         if not self._running:
             fcntl.flock(self._lock, fcntl.LOCK_UN)
 

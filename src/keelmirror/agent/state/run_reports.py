@@ -17,14 +17,25 @@ class RunReport:
     judged: list[Collection[Pin]] = field(default_factory=list)  # in the trees of its installs
     # By path: what it has laid, and what its installers have looked at, such as their own parts.
     met: list[Iterable[tuple[object, Collection[Pin]]]] = field(default_factory=list)
-    destinations: set[str] = field(default_factory=set)  # the trees of its installs
+    destinations: dict[str, str] = field(
+        default_factory=dict
+    )  # its installs' trees, and ecosystems
+    taken: set[Pin] = field(default_factory=set)  # from a cache, or laid and perhaps gone again
+    unsure: set[Pin] = field(default_factory=set)  # cleared in a batch of all that a cache has
     stopped: set[Pin] = field(default_factory=set)  # among all those
+    denied: set[Pin] = field(default_factory=set)  # that the gate did not let it take
     archives: list[str] = field(default_factory=list)  # the paths of those that it has opened
     refused: set[str] = field(default_factory=set)
     has_installer: bool = False  # the gate has seen an install start
+    runs_tool: bool = False  # or the like of npx
+    uses_daemon: bool = False  # or Gradle
+    has_daemon: bool = False  # which has started one of its own
     code: int | None = None  # its exit code
     sent: set[Package] = field(default_factory=set)  # for it, or for a command below it
     sent_refusals: set[str] = field(default_factory=set)
+
+    def sizes(self) -> list[int]:
+        return [*map(len, (self.judged, self.taken, self.unsure, self.archives))]
 
     def note_error(self, error: KeelError | None) -> None:
         self.refused.update(stopped_among(error.refusals) if isinstance(error, Refused) else ())

@@ -62,7 +62,7 @@ class Service:
             if not self._requests:
                 self.idle.set()
 
-    def in_background(self, work: Awaitable[object]) -> None:
+    def in_background(self, work: Awaitable[object]) -> asyncio.Task[None]:
         """For what installers need not wait for. If it fails, their own request will say why."""
 
         async def run() -> None:
@@ -71,6 +71,7 @@ class Service:
 
         self._background.add(task := asyncio.create_task(run()))
         task.add_done_callback(self._background.discard)
+        return task
 
     async def check_caches(self, gated: bool, ecosystem: str | None = None) -> None:
         """Before a command that may install. A cache with a restored package starts anew."""

@@ -46,7 +46,8 @@ class Rights:
         self, trusted: Trusted, caller: Caller, race: Racing, token: str, folder: Path | None
     ) -> None:
         self._trusted, self._caller, self._race = trusted, caller.showing(lambda _: token), race
-        self._is_fixed, self._holder = not token.startswith(IDENTITY_SOURCE), token_id(token)[:16]
+        self._is_fixed = not token.startswith(IDENTITY_SOURCE)
+        self.holder = token_id(token)[:16] if self._is_fixed else ""
         self._path = folder / "access" if folder and self._is_fixed else None
         self._token = token
         self._known, self._asking = _Known(), asyncio.Lock()
@@ -140,11 +141,11 @@ class Rights:
         with suppress(OSError, KeelError):
             if self._path:
                 *key, access = decode(self._path.read_bytes(), tuple[bytes, str, ReadAccess])
-                if key == [rules, self._holder]:
+                if key == [rules, self.holder]:
                     return _Known(rules, access, math.inf)
         return _Known(rules)
 
     def _write(self, rules: bytes, access: ReadAccess) -> None:
         with suppress(OSError):
             if self._path:
-                replace_file(self._path, encode((rules, self._holder, access)), sync=False)
+                replace_file(self._path, encode((rules, self.holder, access)), sync=False)

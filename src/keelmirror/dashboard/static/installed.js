@@ -9,7 +9,7 @@ import { may } from "./session.js";
 import { choose, state } from "./state.js";
 
 const TITLE = "Where was it installed?";
-const COLUMNS = ["machine", "address", "token", "folder", "job", "packages", "first", "last", "gone", "seconds_after", "complete"];
+const COLUMNS = ["machine", "address", "token", "folder", "job", "packages", "unsure", "first", "last", "gone", "seconds_after", "complete"];
 
 /** Every mirror searches its records, so that is done unasked only for what is stopped. */
 export function installedCard({ target, stops, bundles }) {
@@ -42,7 +42,7 @@ function view(report) {
   const row = (it) => [
     JSON.stringify([it.machine, it.folder, it.token, it.seconds_after]),
     make("b", make("bdi", it.machine || "–")), make("code", it.address), make("bdi", it.token), make("bdi", it.folder), make("bdi", it.job || "–"),
-    it.packages.map((name, at) => [at > 0 && ", ", targetLink(name, readable(name).replace(/^pkg:/, ""))]),
+    [it.unsure && "perhaps ", it.packages.map((name, at) => [at > 0 && ", ", targetLink(name, readable(name).replace(/^pkg:/, ""))])],
     make("time", utc(it.first)), isAfter ? `${it.seconds_after.toFixed(1)} s` : make("time", utc(it.last)), it.gone ? make("time", utc(it.gone)) : "–",
   ];
   const heading = ["Machine", "Address", "Token", "Folder", "Job", "Packages", ...(isAfter ? ["Began", "After"] : ["First", "Last"]), "Gone"];

@@ -54,10 +54,12 @@ class InstallQueryHandler(WhoHandler):
         since = max(min(ask.since, now - ask.ago), 0) if ask.ago else ask.since
         writing = asyncio.create_task(all_written(WRITE_SECONDS, REPORTS_UNWRITTEN_SINCE))
         criteria, names, unlisted, are_admitted = [], dict[bytes, str](), [], True
+        digests = dict[str, list[bytes]]()
         for wanted, target in zip(ask.wanted, targets, strict=True):
             entries = self._entries(target, grant)
             criteria.append(_criterion(wanted, target, entries))
             names.update((it.digest, str(Target.of(it))) for it in entries if it.digest)
+            digests[wanted.target] = [it.digest for it in entries if it.digest and ask.each]
             unlisted += [] if entries or target.digest else [wanted.target]
             are_admitted &= any(it.was_admitted for it in entries)
             await asyncio.sleep(0)
@@ -67,7 +69,7 @@ class InstallQueryHandler(WhoHandler):
             question = Question(criteria, since * 1000, ask.each, ask.stops, access)
             found = await run_search(search.__name__, self._path, question, _UNREADABLE)
         answer, gaps = await asyncio.to_thread(decode, found, tuple[InstallMatches, list[Gap]])
-        answer.unlisted = unlisted
+        answer.unlisted, answer.digests = unlisted, {it: its for it, its in digests.items() if its}
         if not is_written:
             answer.gaps.append("its latest reports are not written yet: ask again")
         since = max(since, min((it.start for it in ask.wanted), default=0) // 1000)
