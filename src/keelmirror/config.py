@@ -18,7 +18,7 @@ import rtoml
 
 from keelmirror.errors import KeelError, UsageError, inert
 from keelmirror.home import home_of
-from keelmirror.trust.tokens import IDENTITY_SOURCE, Grant, token_id
+from keelmirror.trust.tokens import IDENTITY_SOURCE, Grant, reading_token, token_id
 
 # The lists that register them. Each has the folders `ecosystems/NAME` and `toolchains/NAME`.
 UPSTREAM_ECOSYSTEMS = ("pypi", "npm", "maven", "golang", "cargo")
@@ -172,6 +172,7 @@ class ClientConfig(Section, frozen=True):
     mirrors: tuple[Peer, ...]
     max_age: MaxAge = 90
     authorities: tuple[Peer, ...] = ()  # for writes only
+    signed_in: str = ""  # from `keel login`, and in no file: a token whose rights to read count too
     # Installs go on while no mirror has the bytes; not measured. Off since a third party learns
     # what is installed, and listings then fall back on manifests, which lack what pnpm's trust
     # policy reads. Set it, or KEEL_SOURCES, where installs matter more. See
@@ -401,6 +402,17 @@ def _signed_in(config: ClientConfig, env: Mapping[str, str]) -> ClientConfig | N
     )
 
 
+def _with_rights_of_login(config: ClientConfig, env: Mapping[str, str]) -> ClientConfig:
+    """The machine's token stays, since it may have rights that the person lacks."""
+    if not config.token.startswith(IDENTITY_SOURCE) and os.path.exists(
+        at := login_path(config, env)
+    ):
+        with suppress(KeelError):  # installs do not depend on it
+            if (login := _chosen_login(at, env)).expires > time.time():
+                return msgspec.structs.replace(config, signed_in=reading_token(login.token))
+    return config
+
+
 def home_path() -> Path:
     return Path(os.environ.get("KEEL_HOME") or home_of(os.environ)).absolute()
 
@@ -520,7 +532,7 @@ def _choose(env: Mapping[str, str], purpose: Purpose) -> ClientConfig:
         _tell_once(line)
     config = _read_client_config(path, env)
     if purpose == "install":
-        return config
+        return _with_rights_of_login(config, env)
     operator = None if line or named else _operator_config(path, LOCAL_FILE)
     return _signed_in(config, env) or operator or config
 

@@ -28,7 +28,7 @@ from keelmirror.wire.gateways import ACCESS
 from keelmirror.wire.messages import BLOB, FETCH, Ask, Known, encode
 from keelmirror.wire.site import ANNOUNCE, Address, Announce
 from keelmirror.wire.writes import Publish
-from tests.support import images
+from tests.support import golang, images
 from tests.support.cluster import eventually
 from tests.support.liar import split
 from tests.support.packages import npm_tarball, wheel
@@ -479,3 +479,55 @@ def test_a_hold_cannot_pose_as_a_restriction(acme, tmp_path):
     acme.cluster.publish(wheel(tmp_path, "posing"))
     acme.cluster.keel("hold", "pkg:pypi/posing@1.0", "--reason", RESTRICTED)
     assert "keel release" in acme.fetch("guest", "pkg:pypi/posing@1.0", code=3).stderr
+
+
+def test_a_gateway_refuses_what_bundles_a_restricted_package(acme, tmp_path):
+    acme.cluster.publish(npm_tarball(tmp_path, "wrapper", bundled={"@acme/pay-ledger": "1.0.0"}))
+    config, path = acme.cluster.base / "team.toml", "/npm/wrapper/-/wrapper-1.0.0.tgz"
+    with running_gateway(acme.cluster, "--workers", 1, config=config) as gateway:
+        assert gateway.request("GET", path, token=acme.tokens["team"]).status == 200
+        answer = gateway.request("GET", path, token=acme.tokens["guest"])
+        assert answer.status == 403 and b"restricted" in answer.body
+
+
+def test_a_publisher_pushes_and_deploys_what_it_may_not_read(acme):
+    token = issue_token(acme.cluster, "pusher", "--scope", "publish")
+    image, config = images.image(layer := images.layer()), acme.cluster.base / "team.toml"
+    with running_gateway(acme.cluster, "--workers", 1, config=config) as gateway:
+        own, guests, teams = (
+            images.Repository(gateway, "pay/pushed", it)
+            for it in (token, acme.tokens["guest"], acme.tokens["team"])
+        )
+        for path in (layer.path, "manifests/1"):
+            assert [it.request("HEAD", path).status for it in (own, guests)] == [404, 403]
+        assert own.put(layer).status == 201 and own.request("HEAD", layer.path).status == 200
+        own.push(images.index(image), "1")
+        assert teams.has_whole(image)
+        assert [own.get(it).status for it in (layer.path, "manifests/1")] == [403, 403]
+
+        # A client that has pulled a layer first tries to mount it from there.
+        mount = f"blobs/uploads/?mount={layer.digest}&from=pay/pushed"
+        assert images.Repository(gateway, "open", token).request("POST", mount).status == 202
+
+        path = "/maven/com/pay/app/maven-metadata.xml"
+        answers = (gateway.request("GET", path, token=it) for it in (token, acme.tokens["guest"]))
+        assert [it.status for it in answers] == [404, 403]
+
+
+def test_an_audit_answers_for_the_open_names_beside_a_restricted_one(acme):
+    asked = json.dumps({"open": ["1.0.0"], "@acme/pay-ledger": ["1.0.0"]}).encode()
+    with running_gateway(acme.cluster, "--workers", 1) as gateway:
+        path = "/npm/-/npm/v1/security/advisories/bulk"
+        answer = gateway.request("POST", path, asked, token=acme.tokens["guest"])
+    assert answer.status == 200 and [*json.loads(answer.body)] == ["@acme/pay-ledger"]
+
+
+def test_a_restricted_go_path_does_not_close_an_open_modules_folder(acme, tmp_path):
+    path = "corp.test/lib"
+    files = golang.module_files(path, "v1.0.0") | {"payutil/util.go": "package payutil\n"}
+    acme.cluster.publish(golang.module_zip(tmp_path, path, "v1.0.0", files))
+    acme.restrict(f"golang/{path}/pay")
+    with running_gateway(acme.cluster, "--workers", 1) as gateway:
+        for name, status in (("payutil", 404), ("payroll", 403)):
+            asked = f"/golang/{path}/{name}/@v/list"
+            assert gateway.request("GET", asked, token=acme.tokens["guest"]).status == status

@@ -22,4 +22,11 @@ def test_pip_and_uv_are_refused_with_warm_caches_and_go_on_with_open_packages(ma
     assert not [it for it in site.upstream.hits if "pay-new" in it]
     assert "restricted" in site.keel("check", installed, code=3, **as_fleet).output
     team = {"config": cluster.base / "team.toml", "home": "team"}
-    site.python("uv", "pay-ledger", "pay-public", "pay-new", **team)
+    site.python("uv", "pay-ledger", "pay-public", **team)
+    said = site.keel("fetch", "pkg:pypi/pay-new@1.0", "--to", tmp_path, code=5, **team).stderr
+    assert "restricted names of your own" in said
+    assert not [it for it in site.upstream.hits if "pay-new" in it]
+
+    site.upstream.add_python("licensed")  # no name of one's own is beside it
+    site.keel("restrict", "pypi/licensed", "--allow", "team", "--dir", cluster.folder)
+    site.python("uv", "licensed", **team)

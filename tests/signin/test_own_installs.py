@@ -8,7 +8,7 @@ import pytest
 
 from tests.support.browser import chromium
 from tests.support.cluster import eventually
-from tests.support.oidc import OPENER
+from tests.support.oidc import OPENER, RULES
 from tests.support.packages import wheel
 
 
@@ -70,3 +70,30 @@ def test_only_where_people_sign_in_does_a_stranger_learn_of_the_replicas(laptop)
     assert cluster.url("authority-0") not in laptop.config.read_text()
     with pytest.raises(HTTPError, match="404"):
         OPENER.open(cluster.url(cluster.leader()) + "/v1/login/members", b"x", timeout=60)
+
+
+def test_a_sign_ins_rights_count_beside_the_machines(company, new_page, tmp_path):
+    cluster, names = company.cluster, ("of-ana", "of-machines", "of-nobody")
+    cluster.publish(*(wheel(tmp_path, it) for it in names))
+    cluster.keel("restrict", "pypi/of-ana", "pypi/of-nobody", "--dir", cluster.folder)
+    cluster.keel("restrict", "pypi/of-machines", "--allow", "client", "--dir", cluster.folder)
+    company.set_rules(rules=RULES.replace('"audit"]', '"audit"], read = ["pypi/of-ana"]'))
+    listed = cluster.keel("restrict", "--json", "--dir", cluster.folder).json["restricted"]
+    assert [it["readers"] for it in listed] == [["group security"], ["client"], []]
+
+    def codes():
+        fetches = (("fetch", "--to", tmp_path / "got", f"pkg:pypi/{it}@1.0") for it in names)
+        return [company.keel(*it, code=None).returncode for it in fetches]
+
+    company.person(new_page(), "ana", "--device", groups=["security"])
+    assert codes() == [0, 0, 3]
+    company.keel("run", "--", *pip(tmp_path / "got", "of-ana"))
+    words, rows = ("--from", "-", "--ecosystem", "pypi", "--json"), "of-ana<2\nof-nobody<2\n"
+    said = company.keel("who", *words, input=rows, code=3).json
+    assert said["fetches"] and not said["complete"]
+    assert said["restricted"] == ["pkg:pypi/of-nobody <2"]
+    said = company.keel("revoke", *words, "--reason=x", "--dry-run", input=rows, code=3).json
+    assert [*said["results"]] == ["pkg:pypi/of-ana@1.0"]
+    company.keel("logout")
+    assert codes() == [3, 0, 3]
+    company.keel("agent", "--stop")

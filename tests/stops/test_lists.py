@@ -64,6 +64,9 @@ def read(tmp_path, text, given=None):
         ("a:b:1.0, 1.5", None, JARS),
         ("a:b:[1.0], [1.5]", None, JARS),
         ("name;versions\na:b;['1.0', '1.5']", None, JARS),
+        ("a:b:2.1-1.0", None, ["pkg:maven/a/b@2.1-1.0"]),
+        ("pkg:maven/a/b@1.0-1.5", None, ["pkg:maven/a/b@1.0-1.5"]),
+        ("lib==[1, 2, 3]", None, ["pkg:pypi/lib@1", "pkg:pypi/lib@2", "pkg:pypi/lib@3"]),
         ("a:b:Hoxton.RELEASE", None, ["pkg:maven/a/b@Hoxton.RELEASE"]),
         ("a:b:main-SNAPSHOT", None, ["pkg:maven/a/b@main-SNAPSHOT"]),
         ("a:b:1.x-SNAPSHOT", None, ["pkg:maven/a/b@1.x-SNAPSHOT"]),
@@ -93,6 +96,12 @@ def test_each_form_gives_its_versions(tmp_path, text, given, expected):
             for it in ("[1.0,1.5]", "]1.0, 1.5[", "[1.0,]", "1.0 - 1.5", "1.0 to 1.5", "1.x", "all")
         ),
         *((f"a:b:{it}", "no list of exact versions") for it in ("[r03,r09]", "[,1.5]", "1.x.x")),
+        *((f"a:b:{it}", "no list of exact versions") for it in ("1.0-1.5", "1.0..1.5")),
+        *(
+            (f"lib=={it}", "no list of exact versions")
+            for it in ("[1.1,]", "[,1.2]", "[1.1, 1.3]", "]1.1,1.3[", "0.9, [1.1,]", "[1,2],[3,4]")
+        ),
+        ("pad@1.0.0-1.5.0", "no list of exact versions"),
         ("pkg:maven/a/b@[1.0,1.5]", "no list of exact versions"),
         ('Name,Version\na:b,"[1.0,1.5]"', "no list of exact versions"),
         ("pad", "expected pkg:"),

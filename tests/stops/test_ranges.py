@@ -9,6 +9,7 @@ from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.ranges import read_range
 from tests.options.marker import for_commands
 from tests.support.cluster import running_cluster
+from tests.support.faults import valve_to
 from tests.support.packages import wheel
 from tests.support.upstream import running_upstream
 
@@ -27,6 +28,9 @@ VERSIONS = "0.9.0 1.0.0 1.2.0 1.2.5 1.10.0 2.0.0"
         ("pypi", "==1.2.*", "1.2.0 1.2.5"),
         ("pypi", "~=1.2", "1.2.0 1.2.5 1.10.0"),
         ("maven", "(,1.0.0],(1.2.0,2.0.0)", "0.9.0 1.0.0 1.2.5 1.10.0"),
+        ("pypi", "[1.2.5,]", "1.2.5 1.10.0 2.0.0"),
+        ("pypi", "[,1.0.0]", "0.9.0 1.0.0"),
+        ("npm", "[1.0.0, 1.2.5)", "1.0.0 1.2.0"),
         ("golang", ">= 1.2.0, < v2.0.0", "1.2.0 1.2.5 1.10.0"),
     ],
 )
@@ -93,3 +97,15 @@ def test_a_range_is_revoked_with_what_only_upstream_lists(tmp_path):
             cluster.stop("intake-0")
             said = cluster.keel(*words, "--yes", "--timeout=5", input="other@<2.0.0", code=6)
             assert "the range may have more" in said.output
+
+
+def test_a_range_is_not_called_done_by_a_mirror_that_lags(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=1, mirrors=1)
+    with valve_to(cluster.url("authority-0")) as valve:
+        cluster.detour("mirror-0", {"authority-0": valve.url})
+        cluster.publish(wheel(tmp_path, "lib", "1.1"))
+        cluster.keel("fetch", "pkg:pypi/lib@1.1", "--to", tmp_path / "to")
+        valve.holds = "news"
+        cluster.publish(wheel(tmp_path, "lib", "1.2"))
+        words = "hold", "--from", "-", "--ecosystem", "pypi", "--reason", "why"
+        assert "may be left out" in cluster.keel(*words, input="lib<2", code=4).output

@@ -15,10 +15,12 @@ from keelmirror.cluster.operations import operating
 from keelmirror.cluster.resending import later
 from keelmirror.cluster.tokens import Tokens, in_force, name_unknown
 from keelmirror.errors import KeelError, UsageError
+from keelmirror.trust.policy import EVERYONE, SIGN_IN_SETTING, SignInPolicy, read_policy
 from keelmirror.trust.restrictions import (
     RESTRICTED_SETTING,
     Restrictions,
     holder_of,
+    loose,
     read_restrictions,
 )
 from keelmirror.trust.tokens import Grant
@@ -77,7 +79,7 @@ def restrict(
         elif after != (enforced := read_restrictions(read.get(RESTRICTED_SETTING))):
             after = enforced
             note("keel: a restore has lost later restrictions: run `keel admin resend`")
-    _show(after, holders, as_json)
+    _show(after, holders, read_policy(read.get(SIGN_IN_SETTING)), as_json)
 
 
 def _named(holders: Holders, names: Sequence[str]) -> set[str]:
@@ -98,14 +100,23 @@ def _check_disallowed(prefixes: Sequence[str], holders: Holders, names: Sequence
             )
 
 
-def _show(restrictions: Restrictions, holders: Holders, as_json: bool) -> None:
+def _show(restrictions: Restrictions, holders: Holders, rules: SignInPolicy, as_json: bool) -> None:
+    rights = [(it.name, it.reads) for it in holders.values()]
+    groups = rules.people.groups.items() if rules.people else ()
+    rights += (
+        ("everyone who signs in" if name == EVERYONE else f"group {name}", it.read)
+        for name, it in groups
+    )
+    for job in rules.jobs:
+        rights.append((" ".join(["jobs with", *map("=".join, job.claims.items())]), job.read))
+
     def readers(prefix: str) -> list[str]:
         names = [holders[it].name for it in restrictions[prefix] if it in holders]
-        for grant in holders.values():
-            opened = (it for it in grant.reads if it.startswith(prefix))
-            for it in opened:
-                if max(filter(it.startswith, restrictions), key=len) == prefix:
-                    names.append(grant.name if it == prefix else f"{grant.name} (only {it})")
+        for name, reads in rights:
+            for it in (it for it in reads if loose(it).startswith(loose(prefix))):
+                within = (loose(each) for each in restrictions if loose(it).startswith(loose(each)))
+                if max(within, key=len) == loose(prefix):
+                    names.append(name if loose(it) == loose(prefix) else f"{name} (only {it})")
         return sorted({*names})
 
     found = {it: readers(it) for it in restrictions}

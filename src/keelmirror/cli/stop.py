@@ -97,15 +97,13 @@ def revoke(
             )
     start = starting_version(seen) if all_versions and yes and not dry_run else 0
     doubts: list[Refusal] = []
-    targets = with_builds(
-        targets, timeout, stopping=True, revoking=True, doubts=None if dry_run else doubts
-    )
+    targets = with_builds(targets, timeout, stopping=True, revoking=True, doubts=doubts)
     ops = [
         Stop("revoke", str(target), reason, all_versions=not (target.digest or target.version))
         for target in targets
     ]
     if dry_run or not yes:
-        shown = _preview(ops, "revoke {} for good", dry_run, as_json, timeout)
+        shown = _preview(ops, "revoke {} for good", dry_run, as_json, timeout, doubts)
         if not shown:
             return
         confirm("This cannot be undone. Revoke?", "nothing was revoked")
@@ -148,10 +146,10 @@ def hold(
     targets = gather(texts, lists, ecosystem, stopping=True, skips_others=skips_others)
     start = 0 if dry_run else starting_version(seen)
     doubts: list[Refusal] = []
-    targets = with_builds(targets, timeout, stopping=True, doubts=None if dry_run else doubts)
+    targets = with_builds(targets, timeout, stopping=True, doubts=doubts)
     ops = [Stop("hold", str(it), reason) for it in targets]
     if dry_run:
-        _preview(ops, "hold {}", dry_run, as_json, timeout)
+        _preview(ops, "hold {}", dry_run, as_json, timeout, doubts)
     else:
         save(ops, "Held", wait, as_json, timeout, start, doubts)
 
@@ -183,8 +181,9 @@ def release(
     """
     targets = gather(texts, lists, ecosystem, skips_others=skips_others)
     start = starting_version(seen)
-    ops = [Stop("release", str(target), reason) for target in with_builds(targets, timeout)]
-    save(ops, "Released", wait, as_json, timeout, start)
+    targets = with_builds(targets, timeout, doubts=(doubts := list[Refusal]()))
+    ops = [Stop("release", str(target), reason) for target in targets]
+    save(ops, "Released", wait, as_json, timeout, start, doubts)
 
 
 def starting_version(seen: int | None) -> int:
@@ -193,11 +192,19 @@ def starting_version(seen: int | None) -> int:
 
 
 def _preview(
-    ops: list[Stop], action: str, dry_run: bool, as_json: bool, timeout: float
+    ops: list[Stop],
+    action: str,
+    dry_run: bool,
+    as_json: bool,
+    timeout: float,
+    doubts: Sequence[Refusal] = (),
 ) -> Outcome | None:
     """Show what the ops would hit. Returns that, unless it was all that there is to do."""
     preview = _write(ops, timeout, preview=True)
-    outcome, shortfalls = preview.outcome, list(outcomes.shortfalls(ops, preview, preview=True))
+    outcome, shortfalls = (
+        preview.outcome,
+        [*outcomes.shortfalls(ops, preview, preview=True), *doubts],
+    )
     extent, action = outcomes.extent(ops, outcome), "stop {}" if outcome.awaiting else action
     lines = outcomes.lines(extent and f"This would {action.format(extent)}", ops, preview, True)
     if dry_run or not extent:

@@ -13,7 +13,7 @@ from keelmirror.cli.report import count, note
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.linked import is_linked, is_tag
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
+from keelmirror.errors import KeelError, Refusal, Refused, UsageError
 from keelmirror.toolchains.scan.target_lists import (
     OtherEcosystem,
     VersionRange,
@@ -26,7 +26,6 @@ if TYPE_CHECKING:
     from keelmirror.client.client import Client
 
 SHOWN = 20
-_CURRENT_SECONDS = 10
 _UPSTREAM_SECONDS = 10
 
 targets_argument = click.argument("texts", metavar="TARGET...", nargs=-1)
@@ -103,18 +102,19 @@ def with_builds(
     import asyncio
 
     from keelmirror.cli.connecting import run_with_client
+    from keelmirror.cli.version_ranges import CURRENT_SECONDS, unconfirmed
     from keelmirror.client.freshness.refusals import restricted
     from keelmirror.verify.verdict import is_restricted
 
     async def look(client: "Client", _: Path) -> dict[Target, list[Target]]:
         await client.locate()
-        since, seconds = client.link.clock.since_boot(), min(timeout, _CURRENT_SECONDS)
+        since, seconds = client.link.clock.since_boot(), min(timeout, CURRENT_SECONDS)
         is_current = await client.link.catch_up(since, seconds, insist=True)
         newest = await _authoritys_builds(series, timeout) if stopping and not is_current else {}
         if not (is_current or newest):
             if doubts is None:
-                raise Refused(map(_unconfirmed, series))
-            doubts.extend(map(_unconfirmed, series))
+                raise Refused(unconfirmed(it, "builds") for it in series)
+            doubts.extend(unconfirmed(it, "builds") for it in series)
         try:
             async with asyncio.timeout(seconds if newest else None):
                 now = (await client.refresh()).dated / 1000
@@ -153,12 +153,6 @@ async def _authoritys_builds(series: list[Target], timeout: float) -> dict[Targe
         if all(builds.values()):
             return builds
     return {}
-
-
-def _unconfirmed(series: Target) -> Refusal:
-    reason = "no mirror could show that it is up to date, so the newest builds may be left out"
-    step = "run this again, or name the builds; see `keel status`"
-    return Refusal(str(series), Cause.STALE, "stale", reason, step)
 
 
 def _with_images(

@@ -17,6 +17,13 @@ from keelmirror.verify.leaves import Entry, Leaf, Project, Release
 from keelmirror.verify.verdict import is_restricted
 
 SHOWN, LINES = 8, 50
+CURRENT_SECONDS = 10
+
+
+def unconfirmed(name: object, members: str) -> Refusal:
+    reason = f"no mirror could show that it is up to date, so the newest {members} may be left out"
+    step = f"run this again, or name the {members}; see `keel status`"
+    return Refusal(str(name), Cause.STALE, "stale", reason, step)
 
 
 def with_versions(
@@ -24,15 +31,17 @@ def with_versions(
 ) -> list[Target]:
     """In the place of each range, the versions that the catalog lists.
 
-    For `stopping`, upstream is asked for its own first. A range that may mean more is then added
-    to `doubts`, or else only named.
+    For `stopping`, upstream is asked for its own first. A range that may mean more is added to
+    `doubts`, or else refused.
     """
     ranges, unsure = [it for it in targets if type(it) is VersionRange], list[Refusal]()
     projects = list(dict.fromkeys(it.whole for it in ranges))
 
     async def look(client: Client, _: Path) -> tuple[list[list[Leaf]], dict[Target, str]]:
         await client.locate()
-        await client.refresh(current=True)
+        since, seconds = client.link.clock.since_boot(), min(timeout, CURRENT_SECONDS)
+        if not await client.link.catch_up(since, seconds, insist=True):
+            unsure.extend(unconfirmed(f"{it.whole} {it.version}", "versions") for it in ranges)
         troubles = dict[Target, str]()
         for at in range(0, len(projects), REVALIDATED_AT_ONCE) if stopping else ():
             some = projects[at : at + REVALIDATED_AT_ONCE]
@@ -67,8 +76,12 @@ def with_versions(
     if stopping:
         note(*(f"{it.package}: {it.reason}" for it in unsure if it.cause is Cause.UNAVAILABLE))
         note("A range covers no version that is listed later. `keel hold` of its project does.")
+    if not stopping:  # what is not listed has been neither held nor sent
+        unsure = [it for it in unsure if it.cause in (Cause.REVOKED, Cause.STALE)]
     if doubts is not None:
         doubts += unsure
+    elif unsure:
+        raise Refused(unsure)
     return list(dict.fromkeys(resolved))
 
 

@@ -23,7 +23,7 @@ from keelmirror.cli.targets import (
 )
 from keelmirror.config import load_client_config
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import RESTRICTED, Cause, Forbidden, inert
+from keelmirror.errors import RESTRICTED, Cause, Forbidden, Refusal, inert
 from keelmirror.incident.installed import InstallAnswer, find_installs
 from keelmirror.incident.who import FetchReport, Row, find_fetchers
 from keelmirror.trust.restrictions import name_of
@@ -61,8 +61,9 @@ def who(
     A TARGET is sha256:HEX or a package URL, with or without a version. Files that bundle a copy of
     it count too. The answer ends with what it could not see.
     """
-    given = with_builds(gather(texts, lists, ecosystem, skips_others=skips_others), timeout)
-    ago, closed = since.seconds if isinstance(since, Ago) else 0, list[Target]()
+    given, doubts = gather(texts, lists, ecosystem, skips_others=skips_others), list[Refusal]()
+    given = with_builds(given, timeout, doubts=doubts)
+    ago, closed = since.seconds if isinstance(since, Ago) else 0, list[object]()
 
     def ask(targets: list[Target]) -> FetchReport | InstallAnswer:
         question = load_client_config(to="inspect"), targets, int(since or 0), timeout
@@ -74,7 +75,7 @@ def who(
         try:
             report = ask(given)
         except Forbidden as error:  # the rest of a list is still answered
-            closed = _restricted(given, timeout) if RESTRICTED in str(error) else []
+            closed += _restricted(given, timeout) if RESTRICTED in str(error) else []
             if not (closed and (given := [it for it in given if it not in closed])):
                 raise
             report = ask(given)
@@ -93,6 +94,10 @@ def who(
         lines += (f"  LACKING: {gap}" for gap in report.other_gaps())
         if lists and not texts and len(unlisted) < len(given):
             unlisted = []  # a vendor's list is mostly of what the catalog has never had
+    closed += (it.package for it in doubts if it.is_restricted)
+    if gaps := [f"{it.package}: {it.reason}" for it in doubts if not it.is_restricted]:
+        fields |= {"complete": False, "gaps": [*fields.get("gaps", ()), *gaps]}
+        lines += (f"  LACKING: {gap}" for gap in gaps)
     if closed:
         fields |= {"complete": False, "restricted": [*map(str, closed)]}
     lines += ["This answer is incomplete."] * (not fields["complete"])

@@ -23,6 +23,8 @@ _FROM_TO = re.compile(rf"({_VERSION})\s+(?:-|\u2013|to|through)\s+({_VERSION})")
 _EXACT = re.compile(rf"={{0,2}}\s*({_VERSION})")
 _INTERVAL = rf"([\[(])\s*({_VERSION})?\s*,\s*({_VERSION})?\s*([\])])"
 _INTERVALS = re.compile(rf"{_INTERVAL}(?:\s*,\s*{_INTERVAL})*")
+_IN_BRACKETS = re.compile(r"""[][][^][,"']*\w\s*,[^][,"']*[][]|[][]\s*,\s*\w[^][,"']*[][]""")
+_DASHED = re.compile(r"(?<![\w.-])v?(\d{1,9}(?:\.\d{1,9})+)-v?(\d{1,9}(?:\.\d{1,9})+)(?![\w.-])")
 _SHORTHAND = re.compile(r"[~^]\s*\d\S*|\d+(\.\d+)?\.[xX*](\.[xX*])?")  # npm's
 _COMPATIBLE = re.compile(r"~=\s*\d+(\.\d+)+|(==)?\s*\d+(\.\d+)*\.\*")  # Python's
 _COMPARE = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
@@ -32,13 +34,24 @@ def read_range(kind: Ecosystem, text: str) -> Test | None:
     """Whether a version is within. None if the text is no range, or one that nothing can be in."""
     if len(text := text.strip()) > MAX_RANGE:
         return None
-    if kind.name == "maven" and _INTERVALS.fullmatch(text):
-        tests = [_between(kind, _bounds_of(*it)) for it in re.findall(_INTERVAL, text)]
+    if _INTERVALS.fullmatch(text):
+        intervals = re.findall(_INTERVAL, text)
+        # Outside Maven, `[1.0,1.5]` is as often a list of two.
+        if kind.name != "maven" and all(all(it) and it[::3] == ("[", "]") for it in intervals):
+            return None
+        tests = [_between(kind, _bounds_of(*it)) for it in intervals]
     else:
         tests = [_alternative(kind, it.strip()) for it in text.split("||")]
     if not all(tests):
         return None
     return lambda version: any(it(version) for it in tests if it)
+
+
+def may_be_range(kind: Ecosystem, text: str) -> bool:
+    """Whether a list whose words are all exact versions may still mean more than those."""
+    dashed = ([[*map(int, it.split("."))] for it in ends] for ends in _DASHED.findall(text))
+    is_dashed = any(low < high for low, high in dashed)
+    return is_dashed or bool(_IN_BRACKETS.search(text)) or ".." in text or kind.may_be_range(text)
 
 
 def _bounds_of(opening: str, low: str, high: str, closing: str) -> list[Bound]:

@@ -20,6 +20,7 @@ from keelmirror.intake.schedule import IN_USE_SECONDS, Schedule
 from keelmirror.intake.signs import Signs
 from keelmirror.intake.web import Absent, Blocked, Trouble
 from keelmirror.intake.witnesses import Witnesses
+from keelmirror.trust.restrictions import loose, name_of
 from keelmirror.wire.wants import NEXT_STEP
 
 T = TypeVar("T")
@@ -187,6 +188,16 @@ class Registries:
         """Those of which nothing is said, with the default one last."""
         return [it for it in self if it.registry.ecosystem == ecosystem and it.names is None]
 
+    def _is_among_restricted_own(self, project: Target) -> bool:
+        """Whether it is below a restricted prefix that has private packages, and so likely one."""
+        view, name = self._reconciler.signed_catalog.view(), loose(name_of(project))
+        prefixes = (it for it in view.restrictions if name.startswith(loose(it)))
+        others = (
+            it for prefix in prefixes if prefix.partition("/")[2] for it in view.projects(prefix)
+        )
+        leaves = (self._reconciler.project(Target(*it.partition("/")[::2])) for it in others)
+        return any(it and (it.source or not it.upstream) for it in leaves)
+
     def note_private(self, project: Target) -> None:
         """Of one that is published here, or comes from a named upstream."""
         starts = ecosystem(project.ecosystem).enclosing(project.project)
@@ -210,7 +221,17 @@ class Registries:
         """
         leaf = self._reconciler.project(project)
         if not (leaf and (leaf.source or self._reconciler.has_files(project))):
-            if found := self.owners(project) or self.unrestricted(project.ecosystem):
+            if found := self.owners(project):
+                return found
+            found = self.unrestricted(project.ecosystem)
+            if not leaf and self._is_among_restricted_own(project):
+                if not (found := [it for it in found if it.registry.source]):
+                    raise Absent(
+                        "it is among restricted names of your own, so the default upstream is not"
+                        f" asked for it{NEXT_STEP}check the name, or if it is public, add it to"
+                        " that upstream's `upstream-names`"
+                    )
+            if found:
                 return found
             raise Absent("it is not among the `upstream-names` of any upstream")
         if source := self.named(project.ecosystem, leaf.source):

@@ -36,6 +36,7 @@ from keelmirror.trust.policy import SIGN_IN_SETTING, read_policy
 from keelmirror.trust.tokens import (
     LOGIN_SETTINGS,
     NO_TOKEN,
+    SIGNED_IN_HEADER,
     TOKEN_SETTINGS,
     Grant,
     Scope,
@@ -182,6 +183,8 @@ class Server:
                 raise web.HTTPForbidden(text=f"this token lacks the scope {scope}")
             if scope == "read" and not always and self._awaits_listing():
                 raise web.HTTPServiceUnavailable(text="the leader has not listed this mirror yet")
+            if (person := request.headers.get(SIGNED_IN_HEADER)) and not is_identity(person):
+                grant = grant.with_reads_of(self._grant(person))
             request[GRANT] = grant
             try:
                 return await handler(request)
@@ -238,7 +241,8 @@ class Server:
         """For an answer that may take long: it is cut once its token's grant has changed."""
 
         async def watched(request: web.Request) -> web.StreamResponse:
-            with self._open.answering((bearer_token(request), request[GRANT]), request):
+            tokens = f"{bearer_token(request)}\n{request.headers.get(SIGNED_IN_HEADER, '')}"
+            with self._open.answering((tokens, request[GRANT]), request):
                 return await handler(request)
 
         return watched
@@ -249,9 +253,12 @@ class Server:
             with suppress(Damaged, lmdb.Error, OSError):  # the node's other work reports those
                 self.signed_catalog.membership.follow(self.signed_catalog.view())
                 self._identities.follow()
-                for token, grant in self._open.admitted():
-                    if not grant.is_kept_by(self.present_grant(token)):
-                        self._open.cut((token, grant))
+                for tokens, grant in self._open.admitted():
+                    token, _, person = tokens.partition("\n")
+                    if (present := self.present_grant(token)) and person:
+                        present = present.with_reads_of(grant_of(self.signed_catalog, person))
+                    if not grant.is_kept_by(present):
+                        self._open.cut((tokens, grant))
                         self._grants.pop(token, None)
             await asyncio.sleep(JUDGE_SECONDS)
 

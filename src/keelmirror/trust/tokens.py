@@ -12,6 +12,7 @@ TOKEN_SETTINGS = "tokens"  # the catalog's group of grants by id, which override
 LOGIN_SETTINGS = "logins"
 # Starts what is no token, but says where to get a job's identity. No header can have a line break.
 IDENTITY_SOURCE = "identity\n"
+SIGNED_IN_HEADER = "Keel-Signed-In"  # a second token, of which only the rights to read count
 NO_TOKEN = "a valid token is needed"  # all that a node says of one that it does not know
 MAX_IDENTITY = 8000  # characters: it has to fit into a header
 
@@ -63,6 +64,11 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
         if later is None or not {*self.reads} <= {*later.reads}:
             return False
         return self == msgspec.structs.replace(later, reads=self.reads)
+
+    def with_reads_of(self, other: "Grant | None") -> "Grant":
+        if not (other and "read" in other.scopes):
+            return self
+        return msgspec.structs.replace(self, reads=(*self.reads, *other.reads))
 
     @property
     def counted_as(self) -> str:

@@ -16,7 +16,7 @@ import msgspec
 
 from keelmirror import __version__
 from keelmirror.errors import KeelError
-from keelmirror.trust.tokens import IDENTITY_SOURCE, is_identity, timing_token
+from keelmirror.trust.tokens import IDENTITY_SOURCE, SIGNED_IN_HEADER, is_identity, timing_token
 from keelmirror.wire import calls, identity
 from keelmirror.wire.calls import HttpError
 from keelmirror.wire.frames import read_whole
@@ -86,6 +86,7 @@ class Caller:
         self._signed_time, self._to_replicas = signed_time, to_replicas
         self.close = self._pool.close
         self._credentials: Credentials | None = None
+        self.signed_in = ""  # a person's token, which is shown beside it
 
     def using(self, credentials: Credentials | None) -> "Caller":
         """One that shares these connections, and shows those in the place of the token."""
@@ -103,7 +104,7 @@ class Caller:
         """One that shares these connections, and shows a weaker form of the token."""
         weaker = copy.copy(self)
         weaker._token, weaker._credentials = form(self._token), None
-        weaker._to_replicas = to_replicas
+        weaker._to_replicas, weaker.signed_in = to_replicas, ""
         return weaker
 
     def _head(
@@ -112,6 +113,8 @@ class Caller:
         address = calls.address(url)
         own = {"Host": address.netloc.rpartition("@")[2], "Authorization": f"Bearer {token}"}
         own[RELEASE_HEADER] = __version__
+        if self.signed_in and token == self._token:
+            own[SIGNED_IN_HEADER] = self.signed_in
         lines = [f"{method} {quote(address.path + path, safe=URL_SYNTAX)} HTTP/1.1"]
         lines += (f"{name}: {value}" for name, value in {**own, **headers}.items())
         if not all(map(str.isprintable, lines)):

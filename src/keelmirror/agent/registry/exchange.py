@@ -117,6 +117,11 @@ class AgentExchange:
         if caller := self.request.get(REMOTE_CALLER):
             await caller.require(targets, self.client.link.rights)
 
+    async def is_restricted(self, project: Target) -> bool:
+        if not self.client.link.rights.rules:
+            return False
+        return any(it.is_restricted for it in await self.verdicts([project]))
+
     async def _offered(self, project: Target) -> Offered:
         """The part `index` is the rest of the index's address, after `base`."""
         await self.require_readable(project)

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from keelmirror.agent.indexes.attachments import attachments
 from keelmirror.agent.registry.keepalive import interim_answers
-from keelmirror.agent.registry.requests import FINAL_CHECK, PROXIED
+from keelmirror.agent.registry.requests import FINAL_CHECK, PROXIED, REMOTE_CALLER
 from keelmirror.agent.state.service import Service
 from keelmirror.client.delivery import Delivery
 from keelmirror.client.transfer.cache import Bytes
@@ -62,6 +62,9 @@ async def serve_file(
         delivery = await client.fetch([target], large=False)
     ((entry,),), check = delivery.files, delivery.final_check
     may_be_cached = _may_be_cached(request, target)
+    if request.get(REMOTE_CALLER):  # who may read less than this client
+        await check.confirm()
+        await exchange.require_readable(*check.carriers)
     await clear_to_send(service, target, delivery, may_be_cached=may_be_cached)
     headers = headers_of(entry, may_be_cached=may_be_cached) | {**more_headers}
     status, start, stop = 200, 0, entry.size

@@ -64,7 +64,8 @@ class Link(Selector):
         signed_time = self.trusted.time_for_certificates
         caller = Caller(reading_token(config.token), config.ca, signed_time=signed_time)
         self.caller = caller.through(pool)
-        self.rights = self.rights_of(reading_token(config.token), self.trusted.folder)
+        self.caller.signed_in = signed_in = config.signed_in
+        self.rights = self.rights_of(reading_token(config.token), self.trusted.folder, signed_in)
         self.machine, self._home = machine_name(), home
         members = Members(
             config,
@@ -115,11 +116,11 @@ class Link(Selector):
         if self.local_region:
             remember_region(self._home, self.local_region)
 
-    def rights_of(self, token: str, folder: Path | None = None) -> Rights:
+    def rights_of(self, token: str, folder: Path | None = None, signed_in: str = "") -> Rights:
         def race(done: Callable[[], bool], ask: Callable[[Attempt], Awaitable[None]]) -> Race:
             return self.race(Until(done, ask), lambda _: True)
 
-        return Rights(self.trusted, self.caller, race, token, folder)
+        return Rights(self.trusted, self.caller, race, token, folder, signed_in)
 
     # Taking beats in.
 

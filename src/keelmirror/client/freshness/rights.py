@@ -43,11 +43,18 @@ class Rights:
     """`token` is as mirrors are shown it. With a `folder`, later processes need not ask again."""
 
     def __init__(
-        self, trusted: Trusted, caller: Caller, race: Racing, token: str, folder: Path | None
+        self,
+        trusted: Trusted,
+        caller: Caller,
+        race: Racing,
+        token: str,
+        folder: Path | None,
+        signed_in: str = "",
     ) -> None:
         self._trusted, self._caller, self._race = trusted, caller.showing(lambda _: token), race
-        self._is_fixed = not token.startswith(IDENTITY_SOURCE)
-        self.holder = token_id(token)[:16] if self._is_fixed else ""
+        self._caller.signed_in = signed_in
+        self.holder = "" if token.startswith(IDENTITY_SOURCE) else token_id(token)[:16]
+        self._is_fixed = bool(self.holder) and not signed_in  # which may end at any time
         self._path = folder / "access" if folder and self._is_fixed else None
         self._token = token
         self._known, self._asking = _Known(), asyncio.Lock()
@@ -61,7 +68,7 @@ class Rights:
     @property
     def asker(self) -> str:
         """A verdict may be kept only while this stays the same: an identity can be replaced."""
-        return "" if self._is_fixed or not self.rules else shown_now(self._token)
+        return "" if self.holder or not self.rules else shown_now(self._token)
 
     def at_hand(self, names: Collection[str]) -> ReadAccess | None:
         """As `access`, if that would ask nobody."""

@@ -16,7 +16,7 @@ class Repository(NamedTuple):
     is_upstreams: bool
 
 
-async def repository(exchange: Exchange, name: str = "") -> Repository:
+async def repository(exchange: Exchange, name: str = "", *, to_read: bool = True) -> Repository:
     """containerd puts the host in `ns`. One that is no upstream's is a name for this registry."""
     name, host = name or exchange.parts["name"], exchange.request.query.get("ns", "").lower()
     hosts = await _upstream_hosts(exchange, host or with_port(name).partition("/")[0])
@@ -30,7 +30,9 @@ async def repository(exchange: Exchange, name: str = "") -> Repository:
     except KeelError as error:
         raise OciProblem(400, "NAME_INVALID", error) from None
     host, _, rest = name.partition("/")
-    await exchange.require_readable(project := Target(OCI.name, name))
+    project = Target(OCI.name, name)
+    if to_read:
+        await exchange.require_readable(project)
     return Repository(project, bool(rest) and host in hosts)
 
 

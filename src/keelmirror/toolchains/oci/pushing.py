@@ -35,7 +35,7 @@ from keelmirror.wire.writes import Reveal, Tag
 
 async def _own(exchange: Exchange) -> Target:
     """The repository, if the caller may push there."""
-    project, is_upstreams = await repository(exchange)
+    project, is_upstreams = await repository(exchange, to_read=False)
     await exchange.require_publisher(describe(project, BLOB, Blob.of(os.urandom(16))).entry)
     if is_upstreams:
         raise Problem(403, f"{project} is an upstream's: push to a name without that host")
@@ -56,10 +56,20 @@ def _progress(exchange: Exchange, upload: str, size: int) -> dict[str, str]:
     return headers | _location(exchange, f"blobs/uploads/{upload}")
 
 
+async def head_unread(exchange: Exchange) -> web.StreamResponse:
+    """For a push to a repository that the caller may not read. It is shown only what is staged."""
+    project, digest = await _own(exchange), digest_in(exchange.parts.get("reference"))
+    staged = await Staging(exchange.home, project).checked(digest) if digest else None
+    if not (digest and staged and isinstance(staged.source, Path)):
+        return web.Response(status=404)
+    size = str(staged.entry.size)
+    return web.Response(headers={DIGEST_HEADER: version_of(digest), "Content-Length": size})
+
+
 async def begin(exchange: Exchange) -> web.StreamResponse:
     staging, query = Staging(exchange.home, project := await _own(exchange)), exchange.request.query
     if (digest := digest_in(query.get("mount"))) and query.get("from"):
-        with suppress(OciProblem):  # it is no name, so the blob is uploaded instead
+        with suppress(OciProblem, Refused):  # it is no name, or restricted: the blob is uploaded
             file = file_by_digest((await repository(exchange, query["from"])).project, digest, BLOB)
             for entry in file.verdict(await leaves_of(exchange, file)).files:
                 if not await exchange.client.lost.among([entry.blob], exchange.client.head):

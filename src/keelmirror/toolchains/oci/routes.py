@@ -1,12 +1,13 @@
 """The paths of the OCI distribution API, and its form for errors."""
 
 import re
+from contextlib import suppress
 from functools import partial
 
 from aiohttp import web
 
 from keelmirror.client.freshness import installs
-from keelmirror.errors import KeelError
+from keelmirror.errors import KeelError, Refused
 from keelmirror.toolchains.registry.interface import (
     READ,
     Exchange,
@@ -41,6 +42,10 @@ async def _answer(handler: str, subject: str, exchange: Exchange) -> web.StreamR
     except KeelError as error:
         if exchange.request.writer.output_size:
             raise
+        is_restricted = isinstance(error, Refused) and error.refusals[0].is_restricted
+        if is_restricted and exchange.request.method == "HEAD":
+            with suppress(KeelError, web.HTTPException):  # it may not push there either
+                return await lazily("keelmirror.toolchains.oci.pushing", "head_unread")(exchange)
         return error_answer(error, subject)
 
 

@@ -181,6 +181,9 @@ class Exchange(Protocol):
     async def check_password(self) -> None:
         """If the request has one. A gateway has done so already."""
 
+    async def is_restricted(self, project: Target) -> bool:
+        """Whether the caller may not read it."""
+
     async def require_publisher(self, file: Entry) -> None:
         """Raise unless the request's token may publish files like this one."""
 

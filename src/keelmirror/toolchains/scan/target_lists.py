@@ -10,7 +10,7 @@ from typing import NamedTuple, ParamSpec
 from keelmirror.ecosystems import BY_OTHERS_NAME, ECOSYSTEMS, WITH_INSTALLERS, Ecosystem, ecosystem
 from keelmirror.ecosystems.oci.package_urls import read_standard_url
 from keelmirror.ecosystems.pins import Unreadable, read_text
-from keelmirror.ecosystems.ranges import read_range
+from keelmirror.ecosystems.ranges import may_be_range, read_range
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, UsageError
 
@@ -104,7 +104,8 @@ def _only(allowed: Collection[type[Target]], targets: list[Target]) -> list[Targ
 
 
 def _inexact(whole: Target, text: str) -> KeelError:
-    return KeelError(f"{text.strip()[:300]!r} is no list of exact versions; {whole} means all")
+    ways = f"{whole} means all, and with @VERSION just that one"
+    return KeelError(f"{text.strip()[:300]!r} is no list of exact versions; {ways}")
 
 
 def _attempt(read: Callable[P, list[Target]], *args: P.args, **options: P.kwargs) -> _Result:
@@ -316,7 +317,7 @@ def _releases(kind: Ecosystem, name: str, text: str) -> list[Target]:
     """No version is an error, since a cell that was left empty must not mean the whole project."""
     project = kind.normalize(name)
     versions = list(filter(None, (it.lstrip("=") for it in _BETWEEN_VERSIONS.split(text))))
-    if not versions or not all(map(kind.is_exact, versions)) or kind.may_be_range(text):
+    if not versions or not all(map(kind.is_exact, versions)) or may_be_range(kind, text):
         if read_range(kind, text):
             return [VersionRange(kind.name, project, text.strip())]
         raise _inexact(Target(kind.name, project), text)

@@ -1,6 +1,7 @@
 """Answering as a Maven repository."""
 
 import hashlib
+import os
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -31,7 +32,7 @@ from keelmirror.ecosystems.maven.paths import (
 )
 from keelmirror.ecosystems.maven.versions import order
 from keelmirror.ecosystems.targets import Target
-from keelmirror.errors import Cause, Refused
+from keelmirror.errors import Cause, KeelError, Refused
 from keelmirror.toolchains.maven.installers import graph
 from keelmirror.toolchains.maven.registry import stopped_poms
 from keelmirror.toolchains.maven.registry.whole_releases import has_no_code, whole, without_pom
@@ -44,6 +45,7 @@ from keelmirror.toolchains.registry.interface import (
 )
 from keelmirror.toolchains.registry.locating import Locate, subject_of
 from keelmirror.toolchains.registry.uploads import receive
+from keelmirror.verify.leaves import Entry
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
 _CENTRAL = "maven2/"
@@ -164,6 +166,8 @@ async def serve_metadata(exchange: Exchange) -> web.StreamResponse:
     if exchange.can_pass_on and await _is_the_repositorys(exchange):
         raise PassOn
     subject = await _subject(exchange, _folder_at)
+    if await exchange.is_restricted(subject) and await _deploys(exchange, subject):
+        raise Problem(404, f"{subject} is restricted, so a deploy has no {METADATA} to add to")
     body = await (_snapshot if subject.version else _versions)(exchange, subject)
     if body is None:
         raise Problem(404, f"{subject} has no {METADATA}")
@@ -171,6 +175,17 @@ async def serve_metadata(exchange: Exchange) -> web.StreamResponse:
         return _checksum(_hash(body, algorithm))
     _add_checksum(response := web.Response(body=body, content_type=XML, headers=REVALIDATE))
     return response
+
+
+async def _deploys(exchange: Exchange, subject: Target) -> bool:
+    """Whether the caller may publish it."""
+    version, digest = str(time.time_ns()), os.urandom(32)
+    name = f"{subject.project.partition('/')[2]}-{version}.jar"
+    try:
+        await exchange.require_publisher(Entry("maven", subject.project, version, name, digest, 1))
+    except (KeelError, web.HTTPException):
+        return False
+    return True
 
 
 async def _versions(exchange: Exchange, project: Target) -> bytes | None:

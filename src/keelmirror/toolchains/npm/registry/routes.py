@@ -101,9 +101,11 @@ async def _advisories(exchange: Exchange, installed: Mapping[str, Iterable[str]]
     """Upstream's, and a critical one for each version that is revoked or held."""
     targets = [Target("npm", name, each) for name in installed for each in installed[name]]
     stops = await exchange.stops(targets)
+    closed = {it.position for it in stops if it.is_restricted}  # which are each named below
+    readable = [it for at, it in enumerate(targets) if at not in closed]
     installing = exchange.request.headers.get("npm-command", "audit") != "audit"
     try:
-        said = await exchange.ask_upstream("advisories", targets, optional=installing)
+        said = await exchange.ask_upstream("advisories", readable, optional=installing)
     except Refused as error:
         if error.cause is not Cause.UNAVAILABLE:
             raise
