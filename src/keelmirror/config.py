@@ -532,7 +532,7 @@ def _choose(env: Mapping[str, str], purpose: Purpose) -> ClientConfig:
         _tell_once(line)
     config = _read_client_config(path, env)
     if purpose == "install":
-        return _with_rights_of_login(config, env)
+        return config
     operator = None if line or named else _operator_config(path, LOCAL_FILE)
     return _signed_in(config, env) or operator or config
 
@@ -546,6 +546,7 @@ def load_client_config(
     a write is refused. Other commands use the machine's, and say so on stderr.
     """
     config = _read_client_config(path, env) if path else _choose(env, to)
+    config = _with_rights_of_login(config, env) if to == "install" else config
     path = path or config_path(env)
     known = {
         (url := base_url(peer.url, str(path))): Peer(url, peer.name, peer.region)

@@ -8,7 +8,7 @@ from tests.support.upstream import advisory
 
 def test_it_waits_for_the_new_format_and_malware_does_not(tmp_path_factory, previous, tmp_path):
     flawed, worm = "pkg:npm/flawed@1.0.0", "pkg:npm/worm@1.0.0"
-    (policy := tmp_path / "policy.toml").write_text('deny-severity = "high"\ngrace = 0\n')
+    (policy := tmp_path / "policy.toml").write_text('deny-severity = "high"\n')
     with old_cluster(tmp_path_factory, previous, intake=True, mirrors=1) as site:
         for name, target in (("flawed", flawed), ("worm", worm)):
             site.upstream.add_npm(name)
@@ -28,4 +28,4 @@ def test_it_waits_for_the_new_format_and_malware_does_not(tmp_path_factory, prev
 
         site.finish_anyway()
         site.new.keel("policy", "apply", policy, "--yes")
-        eventually(lambda: answer(site.new, flawed).state == "held")
+        eventually(lambda: answer(site.new, flawed).state == "held")  # and with no grace

@@ -273,3 +273,46 @@ def test_installed_code_runs_and_is_reported_but_is_not_installed_again(site, tm
 
         site.keel("hold", target, "--reason", "the policy's look-alike")
         assert "look-alike" in trial.run(*uses[0], code=3).stderr
+
+
+def test_a_projects_waiver_covers_the_licence_of_what_upstream_has_now(site):
+    site.apply(deny_licenses=AGPL)
+    target = licensed(site, "bought", "AGPL-3.0-only")
+    site.waive("pkg:npm/bought")
+    site.fetch(target)
+    other = licensed(site, "bought-too", "SSPL-1.0")
+    site.waive("pkg:npm/bought-too")
+    site.apply(deny_licenses=[*AGPL, "SSPL-1.0"])  # a rule that it did not break then
+    assert "deny-licenses" in site.refusal(other)
+    site.fetch(target)
+
+
+def test_applying_counts_what_passes_for_want_of_a_fact(site):
+    site.cluster.publish(npm_tarball(site.folder(), "unstated", fields={"license": "see inside"}))
+    site.upstream.advisories.append(vulnerable("unrated", "2.0.0"))
+    rules = {"deny_licenses": AGPL, "deny_severity": "high"}
+    eventually(lambda: site.apply("--dry-run", "--json", **rules).json["unrated_advisories"])
+    said = site.apply("--yes", "--json", **rules).json
+    assert said["unlicensed_files"] and said["unrated_advisories"]
+
+
+def test_without_a_gate_it_refuses_a_new_install_from_a_folder_and_spares_an_old_one(
+    site, tmp_path
+):
+    site.apply()
+    with (trial := Trial(site.cluster, tmp_path, "npm")).stack:
+        trial.publish(file := npm_tarball(trial.dist, trial.name, fields={"license": AGPL[0]}))
+
+        def install(folder, **options):
+            (trial.project / folder).mkdir(exist_ok=True)
+            words = "npm", "install", "--no-audit", "--prefix", ".", file
+            return trial.keel(
+                "run", "--no-gate", "--", *words, cwd=trial.project / folder, **options
+            )
+
+        install("old")
+        site.apply(deny_licenses=AGPL)
+        assert "deny-licenses" in install("new", code=3).stderr
+        assert not (trial.project / "new/node_modules" / trial.name).exists()
+        trial.keel("run", "--no-gate", "--", "npm", "rebuild", cwd=trial.project / "old")
+        assert (trial.project / "old/node_modules" / trial.name).exists()

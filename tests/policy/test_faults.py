@@ -2,6 +2,8 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from keelmirror.client.freshness.refusals import refusal_of
 from keelmirror.ecosystems.pins import Pin
 from keelmirror.ecosystems.targets import parse_target
@@ -11,7 +13,9 @@ from keelmirror.verify.verdict import BY_POLICY, Verdict
 from tests.deleting.commands import delete
 from tests.support.authority import status
 from tests.support.cluster import eventually
+from tests.support.maven import GROUP, Repository, element
 from tests.support.packages import npm_tarball
+from tests.support.upstream import advisory, running_upstream
 
 AGPL = {"license": "AGPL-3.0-only"}
 RULES = 'deny-licenses = ["AGPL-3.0-only"]\n'
@@ -69,3 +73,51 @@ def test_a_hold_that_has_ended_is_forgotten_although_the_policy_objects(tmp_path
     for reason, is_stopped in (("looking into it", True), (f"{BY_POLICY}rule", False)):
         known.note([pin], {pin: refusal_of(release, Verdict(State.HELD, reason))})
         assert bool(KnownStops(tmp_path).on([pin])) == is_stopped
+
+
+def test_a_severity_without_a_feed_is_refused(make_cluster, tmp_path):
+    cluster = make_cluster(authorities=1, mirrors=1, workers=1)
+    (policy := tmp_path / "policy.toml").write_text('deny-severity = "high"')
+    assert "without a feed" in cluster.keel("policy", "apply", policy, "--yes", code=1).stderr
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_release_is_judged_once_its_parent_pom_comes(make_cluster, tmp_path, restarts):
+    cluster = make_cluster(authorities=1, mirrors=1, workers=1)
+    (policy := tmp_path / "policy.toml").write_text(RULES)
+    cluster.keel("policy", "apply", policy, "--yes")
+    stated = "<licenses><license><name>AGPL-3.0-only</name></license></licenses>"
+    heirs, bases = Repository(tmp_path / "heirs"), Repository(tmp_path / "bases")
+    heirs.add("heir", more=element("parent", "base:1.0.0"))
+    bases.add("base", more=f"<packaging>pom</packaging>{stated}")
+    fetch = "fetch", f"pkg:maven/{GROUP}/heir@1.0.0", "--to", tmp_path / "out"
+    cluster.keel("import", tmp_path / "heirs")
+    cluster.keel(*fetch)
+    if restarts:
+        cluster.restart("authority-0")
+    cluster.keel("import", tmp_path / "bases")
+    eventually(lambda: cluster.keel(*fetch, code=None).returncode == 3)
+
+
+def test_an_older_record_ends_no_hold_after_a_restart_of_intake(make_cluster, tmp_path):
+    def record(name, severity, year):
+        found = advisory(f"GHSA-{name}", "npm", name, ["1.0.0"], summary="A flaw")
+        return found | {
+            "modified": f"{year}-01-01T00:00:00Z",
+            "database_specific": {"severity": severity},
+        }
+
+    with running_upstream(tmp_path / "upstream") as upstream:
+        for name in ("raised", "marker"):
+            upstream.add_npm(name)
+        upstream.advisories[:] = [record("raised", "CRITICAL", 2025)]
+        options = upstream.options | {"feed": f"{upstream.url}/feed.json", "refresh": 2}
+        cluster = make_cluster(authorities=1, mirrors=1, workers=1, **options)
+        (policy := tmp_path / "policy.toml").write_text('deny-severity = "high"\ngrace = 0')
+        cluster.keel("policy", "apply", policy, "--yes")
+        assert code(cluster, "raised") == 3
+        cluster.stop("intake-0")
+        upstream.advisories[:] = [record("raised", "LOW", 2024), record("marker", "HIGH", 2025)]
+        cluster.start("intake-0")
+        eventually(lambda: code(cluster, "marker") == 3)
+        assert code(cluster, "raised") == 3

@@ -20,14 +20,15 @@ from keelmirror.cli.stop import checked_reason, confirm
 from keelmirror.cli.targets import SHOWN, from_option, gather, targets_argument, with_builds
 from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
-from keelmirror.config import load_client_config
+from keelmirror.config import ClientConfig, load_client_config
 from keelmirror.ecosystems.documents import parse_toml
 from keelmirror.ecosystems.spdx import canonical
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, UnknownFate, UsageError, inert
 from keelmirror.incident.installed import find_installs
+from keelmirror.node.health import ask_all
 from keelmirror.wire.incidents import utc
-from keelmirror.wire.messages import encode
+from keelmirror.wire.messages import Status, encode
 from keelmirror.wire.policy import (
     MAX_SECONDS,
     POLICY,
@@ -74,12 +75,16 @@ def apply(file: Path, dry_run: bool, yes: bool, as_json: bool, timeout: float) -
             await writer.write([ApplyPolicy(new)], preview=True)
 
     uvloop.run(try_out())  # so that a wrong token or an unfinished upgrade is said first
+    unrated = 0
+    if new.deny_severity:
+        with progress("Waiting for the feeds' severities"):
+            unrated = uvloop.run(_await_severities(config, timeout))
     if new.min_age:
         with progress("Checking the dates of young releases"):
             _check_dates(new.min_age, timeout)
     if dry_run or not yes:
         with progress("Judging the catalog"):
-            fields, lines = uvloop.run(_preview(new, timeout))
+            fields, lines = uvloop.run(_preview(new, unrated, timeout))
         if dry_run:
             return finish(as_json, {"dry_run": True, "policy": _table(new)} | fields, *lines)
         note(*lines)
@@ -102,6 +107,11 @@ def apply(file: Path, dry_run: bool, yes: bool, as_json: bool, timeout: float) -
     if state.policy != new:
         raise KeelError("someone has applied another policy meanwhile: see `keel policy show`")
     fields, lines = _described(state)
+    if yes:  # or it has been said
+        with progress("Counting the files that state no licence"):
+            judged = uvloop.run(_judged(new, timeout)) if new.deny_licenses else PreviewPage()
+        passing = _passing(judged.unlicensed, unrated)
+        fields, lines = fields | passing[0], lines + passing[1]
     return finish(as_json, fields, f"The policy is in force, in version {state.version}.", *lines)
 
 
@@ -218,6 +228,40 @@ def _described(state: PolicyState) -> Report:
     return {"version": state.version, **fields}, lines
 
 
+async def _await_severities(config: ClientConfig, timeout: float) -> int:
+    """Until intake has saved all that its feeds say, or old advisories would get the grace of new
+    ones. Gives the number of advisories that state no severity.
+    """
+    deadline, urls = time.monotonic() + timeout, [it.url for it in config.intakes]
+    while True:
+        said = [it for it in await ask_all(config, urls, min(timeout, 5)) if isinstance(it, Status)]
+        states = {it.severities for it in said}
+        if "saved" in states or "reading" not in states:
+            break
+        if time.monotonic() > deadline:
+            raise KeelError(
+                "the policy is unchanged: intake has yet to save the feeds' severities"
+                "\nnext: look at `keel status`, and try again with a longer --timeout"
+            )
+        await asyncio.sleep(LOOK_SECONDS)
+    if "saved" not in states:
+        async with Writer(config, timeout=timeout) as writer:
+            has_read = (await writer.ask_leader(POLICY, PolicyState)).has_read_feed
+        if states == {"no feed"} or not has_read:
+            raise KeelError(
+                "the policy is unchanged: without a feed, `deny-severity` would refuse nothing"
+                "\nnext: give intake one with --feed, or leave that rule out"
+            )
+        note("keel: no intake node says that it has saved all severities: see `keel status`")
+    return max((it.unrated for it in said), default=0)
+
+
+def _passing(unlicensed: int, unrated: int) -> Report:
+    lines = [f"Passing for want of a known licence: {count(unlicensed, 'file')}"] * bool(unlicensed)
+    lines += [f"Advisories that refuse nothing for want of a severity: {unrated:,}"] * bool(unrated)
+    return {"unlicensed_files": unlicensed, "unrated_advisories": unrated}, lines
+
+
 def _check_dates(min_age: int, timeout: float) -> None:
     """With no minimum age, intake dates npm's files by their admission until it sees a listing."""
 
@@ -246,12 +290,13 @@ async def _judged(new: Policy, timeout: float) -> PreviewPage:
             page = await writer.ask_leader(PREVIEW, PreviewPage, ask)
             whole.stopped |= page.stopped
             whole.listed, whole.freed = whole.listed + page.listed, whole.freed + page.freed
+            whole.unlicensed += page.unlicensed
             if not page.rest:
                 return whole
             whole.rest = page.rest
 
 
-async def _preview(new: Policy, timeout: float) -> Report:
+async def _preview(new: Policy, unrated: int, timeout: float) -> Report:
     whole = await _judged(new, timeout)
     stopped = sorted(whole.stopped.items())
     fields: dict[str, object] = {
@@ -268,7 +313,8 @@ async def _preview(new: Policy, timeout: float) -> Report:
     if whole.freed:
         lines.append(f"It would free {count(whole.freed, 'file')} that the policy stops now.")
     more_fields, more_lines = await _recent_installs([name for name, _ in stopped], timeout)
-    return fields | more_fields, lines + more_lines
+    counts, passing = _passing(whole.unlicensed, unrated)
+    return fields | counts | more_fields, lines + passing + more_lines
 
 
 async def _recent_installs(names: list[str], timeout: float) -> Report:

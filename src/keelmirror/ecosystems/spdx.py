@@ -6,15 +6,31 @@ from functools import lru_cache
 
 from packaging.licenses import InvalidLicenseExpression, canonicalize_license_expression
 
-UNKNOWN = "LicenseRef-unknown"
+_VAGUE = "LicenseRef-"  # and a name without its version
+UNKNOWN = f"{_VAGUE}unknown"
 MAX_TEXT = 2000
 _MAX_DEPTH = 50
 _TITLE = 200  # characters at the start of a licence's whole text
 _OPERATOR = re.compile(r"([()]|(?<![^\s)])(?:AND|OR)(?![^\s(]))", re.IGNORECASE)
 _LATER = re.compile(r",? or (\(at your option\) )?(any )?(later|newer|higher|above)", re.IGNORECASE)
+_IN_NAMES = re.compile(  # which would be taken for operators
+    r"(?P<CDDL>common development and distribution)|(?P<Lesser>library or lesser|lesser or library)",
+    re.IGNORECASE,
+)
+_OFFER = re.compile(r"(?i)\b(dual|either)\b|, or\b")
+_CHOICES = re.compile(r"(?i)(?<![\w-])or(?![\w-])|\|| / ")
+_TERMS = re.compile(r"(?i)(?<![\w-])and(?![\w-])|[;&]| \+ |,(?!\s*(?:v|version)?[\s.]*[0-9])")
+_NOTICE = re.compile(r"(?i)under the terms of|(licen[cs]ed|released|distributed) under")
+_FILLERS = re.compile(r"(?i)\b(the|licen[cs]ed?|version)\b|\bv(?=[0-9])|[,()]")
+_COMMONS = re.compile(r"(?i)\bCC[- ]BY\b|creative ?commons\W+(attribution|org/licenses/by)")
+_COMMONS_TERMS = {
+    r"\bNC\b|non.?commercial": "NC",
+    r"\bND\b|no.?deriv": "ND",
+    r"\bSA\b|share.?alike": "SA",
+}
 _GNU = re.compile(
-    r"(?P<AGPL>\bAGPL|affero)|(?P<LGPL>\bLGPL|(lesser|library) (gnu )?(general|gpl|public))"
-    r"|(?P<GPL>\bGPL|(general|gnu) public licen[cs]e)",
+    r"(?P<AGPL>\b(GNU)?A-?GPL|affero)|(?P<LGPL>\b(GNU)?L-?GPL|(lesser|library) (gnu )?(general|gpl|public))"
+    r"|(?P<GPL>\b(GNU)?GPL|(general|gnu) public licen[cs]e)",
     re.IGNORECASE,
 )
 # Names from before SPDX, as classifiers and POMs still have them. A version follows a dash.
@@ -23,11 +39,25 @@ _NAMES = {
     r"mozilla|\bMPL": "MPL-",
     r"eclipse public|\bEPL": "EPL-",
     r"european union public|\bEUPL": "EUPL-",
-    r"common development and distribution|\bCDDL": "CDDL-",
+    r"\bCDDL": "CDDL-",
+    r"common public attribution|\bCPAL": "CPAL-1.0",
+    r"free documentation licen|\bG?FDL": "GFDL-",
+    r"academic free|\bAFL\b": "AFL-",
+    r"zope public|\bZPL": "ZPL-",
+    r"reciprocal public": "RPL-",
+    r"\bCeCILL(?![- ][BC]\b)": "CECILL-",
+    r"\bQt? public licen|\bQPL": "QPL-1.0",
+    r"sun public": "SPL-1.0",
+    r"ibm public": "IPL-1.0",
+    r"apple public source": "APSL-",
+    r"microsoft reciprocal": "MS-RL",
+    r"microsoft public": "MS-PL",
+    r"polyform.non.?commercial": "PolyForm-Noncommercial-1.0.0",
+    r"do what the f": "WTFPL",
     r"common public licen": "CPL-1.0",
     r"open software licen": "OSL-",
     r"server side public|\bSSPL": "SSPL-1.0",
-    r"business source|\bBUSL": "BUSL-1.1",
+    r"business source|\bBUSL|\bBSL[- ]v?1\.1": "BUSL-1.1",
     r"elastic licen": "Elastic-",
     r"\bartistic": "Artistic-",
     r"boost software": "BSL-1.0",
@@ -40,7 +70,7 @@ _NAMES = {
     r"bsd.?2|2.clause bsd|simplified bsd": "BSD-2-Clause",
     r"\bBSD\b": "BSD-",
 }
-_VERSION = re.compile(r"(?<![\d.])([1-9])(\.\d)?(?!\d)")
+_VERSION = re.compile(r"(?<!\d)(?<!\d\.)([1-9])(\.\d)?(?!\d)")
 
 
 def canonical(expression: str) -> str:
@@ -58,26 +88,73 @@ def spdx(stated: str) -> str:
     text = " ".join(stated[:MAX_TEXT].split())
     if valid := canonical(text) or canonical(text.replace("/", " OR ")):  # Cargo's old form
         return valid
-    parts = _OPERATOR.split(_LATER.sub("", text))
-    parts[::2] = [it.strip() and _named(it) for it in parts[::2]]
-    in_name = UNKNOWN in parts and any(map(str.islower, parts[1::2]))  # "Library or Lesser"
-    is_prose = in_name or "\n" in stated.strip() or len(stated) > MAX_TEXT
-    return (not is_prose and canonical(" ".join(parts))) or _named(text[:_TITLE])
+    text = _LATER.sub("", _IN_NAMES.sub(lambda it: it.lastgroup or "", text))
+    if "\n" in stated.strip() or len(stated) > MAX_TEXT:
+        if (title := _named(text[:_TITLE])) == UNKNOWN and (notice := _NOTICE.search(text)):
+            return _named(text[notice.end() :][:_TITLE])
+        return _in_words(text) if len(text) <= _TITLE else title
+    parts = _OPERATOR.split(text)
+    parts[::2] = [it.strip() and _in_words(it) for it in parts[::2]]
+    is_prose = (UNKNOWN in parts and "or" in parts[1::2]) or _OFFER.search(text)  # "GPL 2 or 3"
+    parts[::2] = [f"({it})" if " " in it else it for it in parts[::2]]
+    return (not is_prose and canonical(" ".join(parts))) or _in_words(text)
+
+
+def _in_words(text: str) -> str:
+    """All the licences that a sentence names are needed, unless it offers a choice."""
+    is_choice = _OFFER.search(text)
+    choices = []
+    for choice in _CHOICES.split(text.replace("and/or", "or")):
+        names = {_named(it): None for it in _TERMS.split(choice) if it.strip()}
+        exact = {_family(it) for it in names if not it.startswith(_VAGUE)}
+        known = [it for it in names if it != UNKNOWN]
+        known = [it for it in known if not (it.startswith(_VAGUE) and _family(it) in exact)]
+        choices += [(" OR " if is_choice else " AND ").join(known)] * bool(known)
+    return " OR ".join(choices) or UNKNOWN
 
 
 def _named(text: str) -> str:
-    if valid := canonical(text) or canonical(re.split(r"(?i)\swith\s", text)[0]):
+    if valid := canonical(text := text.strip()) or canonical(re.split(r"(?i)\swith\s", text)[0]):
         return valid
+    text = text.replace("_", " ")
+    if commons := _creative_commons(text):
+        return commons
     found = [(it, name) for words, name in _NAMES.items() if (it := re.search(words, text, re.I))]
     found += [(it, it.lastgroup + "-") for it in _GNU.finditer(text) if it.lastgroup]
-    if not found:
-        return UNKNOWN
+    # An id with spaces in place of its dashes, or with the word "licence".
+    spelled = canonical("-".join(_FILLERS.sub(" ", text).split())) if len(text) < 80 else ""
+    if not found or (spelled and spelled.startswith("BSD")):
+        return spelled or UNKNOWN
     first, name = min(found, key=lambda row: row[0].start())
-    if not name.endswith("-"):
-        return name
-    version = _VERSION.search(text, first.start())
-    versioned = version and canonical(f"{name}{version[1]}{version[2] or '.0'}")
-    return versioned or f"LicenseRef-{name[:-1]}"
+    return _versioned(name, text[first.start() :]) if name.endswith("-") else name
+
+
+def _versioned(start: str, text: str) -> str:
+    version = _VERSION.search(text)
+    versioned = version and canonical(f"{start}{version[1]}{version[2] or '.0'}")
+    return versioned or f"{_VAGUE}{start[:-1]}"
+
+
+def _creative_commons(text: str) -> str:
+    if not (found := _COMMONS.search(text)):
+        return ""
+    rest = text[found.start() :]
+    terms = [it for words, it in _COMMONS_TERMS.items() if re.search(words, rest, re.IGNORECASE)]
+    return _versioned("-".join(["CC-BY", *terms, ""]), rest)
+
+
+def _family(name: str) -> str:
+    return re.sub(r"-[0-9].*", "", _plain(name))
+
+
+def families(stated: str) -> set[str]:
+    """The licences that it is known to name, without their versions."""
+    names = re.findall(r"[^\s()]+", re.sub(r" WITH [^\s()]+", "", spdx(stated)))
+    return {*map(_family, {*names} - {"AND", "OR", UNKNOWN})}
+
+
+def is_known(stated: str) -> bool:
+    return bool(families(stated))
 
 
 def any_of(names: Collection[str]) -> str:
@@ -86,7 +163,8 @@ def any_of(names: Collection[str]) -> str:
 
 
 def _plain(name: str) -> str:
-    return re.sub(r"(-only|-or-later)?\+?$", "", name.lower())
+    variant = r"(-only|-or-later|-with-.*-exception|-no-copyleft-exception)?\+?$"
+    return re.sub(variant, "", name.lower().removeprefix("licenseref-"))
 
 
 @lru_cache(4096)
@@ -98,8 +176,8 @@ def is_usable(expression: str, denied: tuple[str, ...]) -> bool:
     plain = set(map(_plain, denied))
 
     def allows(name: str) -> bool:
-        family = f"{name.lower().removeprefix('licenseref-')}-"
-        is_vague = name.startswith("LicenseRef-") and any(it.startswith(family) for it in plain)
+        family = _plain(name)
+        is_vague = name.startswith(_VAGUE) and any(_family(it) == family for it in plain)
         return not (is_vague or _plain(name) in plain)
 
     tokens = re.findall(r"[()]|[^\s()]+", re.sub(r" WITH [^\s()]+", "", expression))

@@ -95,6 +95,9 @@ class Adviser:
         self._is_unsaved = False  # a write has failed, or a restore may have lost holds
         self._was_stale = False  # at the last comparison, so that all records were sent
         self._withdrawals: dict[tuple[str, str], int] = {}  # still to come: by feed and id
+        self.unrated: set[str] = set()  # ids that give a package no severity
+        self._unbounded: dict[str, str] = {}  # alerts by id, for when the policy goes by severities
+        self._unassessed: set[str] = set()  # ids whose severities the catalog could not take yet
         self._acting = asyncio.Lock()
         self._rejected: set[tuple[str, str]] = set()  # projects
         self._saved = 0  # the index of a beat
@@ -182,10 +185,30 @@ class Adviser:
             await asyncio.sleep(RETRY_SECONDS)
             with suppress(Exception):  # the next reading reports it
                 await self.settle()
+                await self._keep_assessing()
                 if self._namesakes.is_waiting:
                     await self._namesakes.compare()
                     async with self._acting:
                         await self._save_decisions()
+
+    @property
+    def has_assessed(self) -> bool:
+        """Whether the catalog has the severities of all that the feeds have given."""
+        return not (self._unassessed or self._is_unsaved)
+
+    def _can_assess(self) -> bool:
+        view = self._catalog.view()
+        return STALE not in self._memory.troubles and (view.format >= FORMAT or not len(view))
+
+    async def _keep_assessing(self) -> None:
+        while self._unbounded and self._reconciler.policy.deny_severity:
+            name, flaw = self._unbounded.popitem()
+            text = f"the advisory {name} may refuse too many versions: {flaw}"
+            self._memory.alert(f"flawed {name} {flaw}", text)
+        if self._unassessed and self._can_assess():  # as just after an upgrade
+            async with self._acting:
+                self._pending |= self._unassessed
+                await self._save_pending()
 
     async def settle(self) -> None:
         """Returns once the catalog has the holds that a failed write or a restore left out."""
@@ -250,18 +273,22 @@ class Adviser:
     async def _save_assessments(self, is_stale: bool) -> None:
         """After all holds, since malware comes first."""
         ops, pace, view = list[Assess](), TimeSlicer(), self._catalog.view
-        must_wait = is_stale or (view().format < FORMAT and len(view()) > 0)
+        must_wait = is_stale or not self._can_assess()
         for name in self._pending:
             records = [by_id[name] for by_id in self._records.values() if name in by_id]
             earlier = self._index.assessed.get(name, ())
             if records and (earlier or any(it.assessments for it in records)):
                 unsure = any(self._may_name_more(feed, name) for feed in self._records)
-                self._deferred.update([name] * (unsure or must_wait))
+                self._deferred.update([name] * unsure)
+                self._unassessed.update([name] * must_wait)
+                unsure |= any(it.partial for it in records)
                 ops += () if must_wait else changes(view(), records, earlier, unsure=unsure)
             if pace.due():
                 await pace.rest()
         if ops:
             await self._save(ops)
+        if not must_wait:
+            self._unassessed -= self._pending
 
     async def adopt(self, spans: Spans) -> None:
         """Save the ranges that format 1 kept in this node's folder alone."""
@@ -285,6 +312,9 @@ class Adviser:
             records[name] = Advisory(name, modified=advisory.modified) if withdrawn else advisory
             self._pending.add(name)
             self._withdrawals.pop((feed, name), None)
+            (self.unrated.add if records[name].unrated else self.unrated.discard)(name)
+            if records[name].unbounded:
+                self._unbounded[name] = advisory.unbounded
             if withdrawn:
                 continue
             if advisory.withdrawn:

@@ -27,10 +27,12 @@ def changes(
     for project, op in wanted.items():
         saved = view.setting(flaws_group(project), op.id)
         old = decode(saved, Flaw).said if saved else None
-        op = replace(_joined(old, op) if old and unsure else op, dated=dated)
+        op = replace(op, dated=dated)
+        if old and unsure:
+            op = replace(_joined(old, op), dated=dated or old.dated)
         if len(encode(op)) > MAX_BYTES:
             op = replace(op, versions=(), ranges=(EVERYTHING,))
-        if not old or not (replace(old, dated=dated) == op or op.is_older_than(old)):
+        if not old or not (replace(old, dated=op.dated) == op or op.is_older_than(old)):
             yield op
 
 

@@ -300,6 +300,10 @@ class Intake:
         TROUBLES.set(len(troubles))
         IN_REVIEW.set(unreviewed)
         status.warnings += self._poller.warnings()
+        is_saved = self._adviser.has_assessed and not self._poller.is_awaited
+        status.severities = "saved" if is_saved else "reading"
+        status.severities = status.severities if self._reconciler.config.feeds else "no feed"
+        status.unrated = len(self._adviser.unrated)
         if unreviewed:
             status.warnings.append(
                 f"{unreviewed:,} versions or ranges named by a feed are held:"

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from keelmirror.ecosystems import BY_OTHERS_NAME, WITH_INSTALLERS
 from keelmirror.ecosystems.base import Ecosystem
@@ -42,6 +43,8 @@ _BAD_ARCHIVE = zipfile.BadZipFile, gzip.BadGzipFile, zlib.error, EOFError, Runti
 _STRING_OR_BRACKET = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[\[\]{}]')
 _NEVER_HELD = "oci", "docker", "generic"  # as types of package URLs
 _PURL = re.compile(r"pkg:/*([^/]+)/[^?#]+", re.IGNORECASE)  # without qualifiers
+_NUMBERS = re.compile(r"v?([0-9]{1,15})(?:\.([0-9]{1,15}))?(?:\.([0-9]{1,15}))?")
+_NO_BOUND = "a range has no bound"
 _FRACTION = re.compile(r"\.([0-9]+)")
 _ESCAPE = re.compile(r"\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.", re.IGNORECASE)
 
@@ -66,6 +69,8 @@ class Advisory(Packed, frozen=True):
     located: bool = False  # it names a repository, and so is not about the public registry
     modified: int = 0  # nanoseconds since 1970, if it has a date that can be true
     assessments: tuple[Assess, ...] = ()  # for the policy, unless it is about malware
+    unrated: bool = False  # it gives no severity for one of the packages that it names
+    unbounded: str = ""  # a bound that was not understood, so that they may cover too much
 
 
 class FeedBatch(NamedTuple):
@@ -275,10 +280,10 @@ def _advisory(record: _Record) -> Advisory:
     )
     if 0 < withdrawn <= seconds_of(record.modified.upper()):
         return Advisory(name)
-    assessments = () if malware else tuple(_assessments(name, record))
+    rated = Advisory(name) if malware else _rated(name, record)
     words = f"{record.summary} {record.details} {record.aliases} {weaknesses}"
     if not (malware or _SUSPECT.search(words)):
-        return Advisory(name, withdrawn=withdrawn * bool(assessments), assessments=assessments)
+        return replace(rated, withdrawn=withdrawn * bool(rated.assessments))
     reason = f"{name}: {str(record.summary or 'malware')[:300]}"
     flaws = ["its text is not valid Unicode"] if "\ufffd" in reason else []
     if record.withdrawn and not withdrawn:
@@ -306,7 +311,7 @@ def _advisory(record: _Record) -> Advisory:
         projects = ", ".join(str(Target(*key)) for key in list(named)[:5])
         said = " ".join(str(record.summary or record.details).split())[:300]
         suspicion = projects and f"{projects}: {said}"
-        return Advisory(name, withdrawn=withdrawn, suspicion=suspicion, assessments=assessments)
+        return replace(rated, withdrawn=withdrawn, suspicion=suspicion)
     # By OSV's rule such a package has no affected version: a GIT range is one of commits.
     unread += (
         f"it gives no version of {Target(it.ecosystem, it.project)}, and no range of versions"
@@ -317,30 +322,36 @@ def _advisory(record: _Record) -> Advisory:
     return Advisory(name, reason, claims, withdrawn, flaw, bool(unread), located=located)
 
 
-def _assessments(name: str, record: _Record) -> Iterator[Assess]:
-    """For each package that it gives a severity and some versions."""
+def _rated(name: str, record: _Record) -> Advisory:
+    """With an assessment of each package that it gives a severity and some versions."""
+    found, flaws, unrated, partial = list[Assess](), list[str](), False, False
     word = record.database_specific and record.database_specific.severity
     for raw in record.affected or ():
         try:
             affected = _decode_affected(raw)
             target = _target(affected.package or _Package())
         except (*_MALFORMED, KeelError):
+            partial = True
             continue
-        if target and (
-            severity := severity_of(affected.severity) or severity_of(record.severity, word)
-        ):
+        severity = target and (severity_of(affected.severity) or severity_of(record.severity, word))
+        unrated |= bool(target and not severity)
+        if target and severity:
             kind, versions, ranges = (
                 WITH_INSTALLERS[target.ecosystem],
                 dict[str, None](),
                 dict[Range, None](),
             )
             affected.versions = [*filter(None, [target.version]), *(affected.versions or ())]
-            _add_affected(kind, affected, versions, ranges, [])
+            _add_affected(kind, affected, versions, ranges, flaws)
             # Feeds spell out the versions of each range, which every mirror would have to store.
             within = Hold(HoldSource.POLICY, ranges=tuple(ranges)[:_COMPARED_RANGES])
             others = tuple(it for it in versions if not (ranges and covers(within, it, kind)))
             if others or ranges:
-                yield Assess(target.ecosystem, target.project, name, severity, others, (*ranges,))
+                found.append(
+                    Assess(target.ecosystem, target.project, name, severity, others, (*ranges,))
+                )
+    bound = next((it for it in flaws if it.startswith(_NO_BOUND)), "")
+    return Advisory(name, partial=partial, assessments=(*found,), unrated=unrated, unbounded=bound)
 
 
 def _is_marked_malicious(affected: msgspec.Raw) -> bool:
@@ -410,8 +421,11 @@ def _ranges(kind: Ecosystem, events: list[tuple[str, str]], flaws: list[str]) ->
             limits.append(None)
         elif name in ("introduced", "fixed", "last_affected", "limit"):
             order = kind.version_order(version) if len(version) < 256 else None
+            if order is None and (numbers := _NUMBERS.fullmatch(version)):  # such as 1.2 or 1.02.3
+                version = ".".join(str(int(it)) for it in numbers.groups("0"))
+                order = kind.version_order(version)
             if order is None:
-                flaws.append(f"a range has no bound where it says {name} {version[:80]!r}")
+                flaws.append(f"{_NO_BOUND} where it says {name} {version[:80]!r}")
                 start = "" if name == "introduced" else start
             if name == "limit":
                 limits.append(None if order is None else (order, version))

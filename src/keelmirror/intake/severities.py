@@ -7,6 +7,7 @@ from functools import lru_cache
 from keelmirror.wire.policy import Severity
 
 _FLOORS: dict[Severity, float] = {"critical": 9, "high": 7, "medium": 4, "low": 0}
+_BASE_4 = "CVSS", "AV", "AC", "AT", "PR", "UI", "VC", "VI", "VA", "SC", "SI", "SA"
 _WORDS = {"moderate": 4, **{str(name): floor for name, floor in _FLOORS.items()}}
 
 
@@ -30,6 +31,8 @@ def _score(text: str) -> float:
     with suppress(CVSSError, ValueError, LookupError):
         if ":" not in vector:
             return _WORDS[vector.lower()] if vector.isalpha() else float(vector)
+        if vector.startswith("CVSS:4"):  # whose score the library lowers by any further metric
+            vector = "/".join(it for it in vector.split("/") if it.partition(":")[0] in _BASE_4)
         kind = {"CVSS:4": CVSS4, "CVSS:3": CVSS3}.get(vector[:6], CVSS2)
         return float(kind(vector.removeprefix("CVSS:2.0/")).base_score)
     return -1

@@ -339,7 +339,8 @@ def covers(hold: Hold, version: str | None, versions: Versions | None) -> bool:
         return True
     # No feed knows of local builds, such as 1.0+cpu, which have their release's code.
     release, is_local, _ = version.partition("+")
-    return bool(is_local) and hold.source is HoldSource.ADVISORY and covers(hold, release, versions)
+    is_feeds = hold.source in (HoldSource.ADVISORY, HoldSource.POLICY)
+    return bool(is_local) and is_feeds and covers(hold, release, versions)
 
 
 @lru_cache(4096)

@@ -33,6 +33,7 @@ class Policy(msgspec.Struct, frozen=True, rename="kebab", forbid_unknown_fields=
 class Applied(msgspec.Struct, frozen=True):
     policy: Policy = Policy()
     version: int = 0  # of the catalog, in which its `deny-severity` last changed
+    licenses_version: int = 0  # and its `deny-licenses`
 
 
 @lru_cache(4)
@@ -45,6 +46,7 @@ class Waiver(msgspec.Struct, frozen=True):
     reason: str
     until: int  # seconds since 1970
     version: int  # of the catalog. It covers no objection that has come later
+    given: int = 0  # when, in seconds since 1970
 
 
 class PolicyState(msgspec.Struct, frozen=True):
@@ -54,6 +56,7 @@ class PolicyState(msgspec.Struct, frozen=True):
     unread: int  # files that are held until their licence can be read
     version: int
     index: int  # a beat at or above this has all that
+    has_read_feed: bool = True  # whether intake ever has
 
 
 class PreviewAsk(msgspec.Struct, frozen=True):
@@ -65,4 +68,5 @@ class PreviewPage(msgspec.Struct):
     stopped: dict[str, str] = {}  # admitted or published versions, each with why
     listed: int = 0  # further files that it stops, which were never admitted
     freed: int = 0  # files that only the present policy stops
+    unlicensed: int = 0  # files that pass `deny-licenses` since they state none that is known
     rest: bytes = b""  # the start of the next page, if there is one

@@ -9,9 +9,11 @@ from pathlib import Path
 
 from keelmirror.agent.check.judging import Found
 from keelmirror.agent.gate import local_wheels
+from keelmirror.agent.gate.outages import is_laid_since
 from keelmirror.agent.gate.verdicts import Source
 from keelmirror.agent.state.commands import Command
 from keelmirror.agent.state.service import Service
+from keelmirror.client.freshness.refusals import is_policys
 from keelmirror.ecosystems.pins import READ_ERRORS, Holding
 from keelmirror.errors import Refused
 from keelmirror.gate.taken_out import keep_copy
@@ -65,7 +67,11 @@ async def require_clear(service: Service, holdings: list[Holding], command: Comm
     """
     since = command.since
     await service.client.refresh()
-    found = await service.judge.stopped(await service.as_listed(holdings), every_digest=False)
+    listed, began = await service.as_listed(holdings), int(_began(command) * 1e9)
+    found = await service.judge.stopped(listed, every_digest=False, with_policy=True)
+    found = [
+        it for it in found if not is_policys(it.refusal) or is_laid_since(it.holding, began, [])
+    ]
     refusals = [it.located for it in found]
     if not (found or (command.call and command.call.env.get(ALLOW_UNKNOWN) == "1")):
         found = await _of_unknown_origin(service, holdings, _began(command), command.installs)

@@ -227,11 +227,14 @@ class LaunchServer:
         env |= _absolute(env, cwd)
         whole = dropped | {name: value for name, value in env.items() if value}
         config = load_client_config(path, whole)
-        if how == "shim" and command and identity.is_missing(config.token):
+        if how == "shim" and command and not config.signed_in:
             # A script that has changed HOME still installs with its command's sign-in.
             outer = self._services.of_process(command.process.pid).config
-            if identity.is_missing(outer.token) and outer.root == config.root:
-                config = msgspec.structs.replace(config, token=outer.token)
+            are_missing = all(identity.is_missing(it.token) for it in (outer, config))
+            if outer.root == config.root and (are_missing or outer.token == config.token):
+                config = msgspec.structs.replace(
+                    config, token=outer.token, signed_in=outer.signed_in
+                )
         settings = control.encode_settings(config)
         keeping = commands.any_but_with(str(path))
         if command and command.launcher:

@@ -89,18 +89,23 @@ def judged(plan: Overlay, key: bytes, entry: Entry) -> Entry:
         return entry
     old = holds_in(entry)
     objections = [*_objections(plan, key, entry)] if policy.has_rules and is_subject(entry) else []
-    waived = _waived_until(plan, key, entry) if objections else 0
-    new = [_standing(plan, policy, _placed(plan, key, entry, *it), waived) for it in objections]
+    waivers = _waivers_of(plan, key, entry) if objections else []
+    listed = entry.published if waivers and _is_upstreams(plan, key, entry) else None
+    new = [_standing(plan, listed, _placed(plan, key, entry, *it), waivers) for it in objections]
     if new == old:
         return entry
     return replace(entry, holds=(*(it for it in entry.holds if it not in old), *new))
 
 
+def _is_upstreams(plan: Overlay, key: bytes, entry: Entry) -> bool:
+    project = plan.project(entry, key)[1]
+    return bool(project and project.upstream and not entry.is_own)
+
+
 def _objections(plan: Overlay, key: bytes, entry: Entry) -> Iterator[tuple[str, str, bool]]:
     """Each one's id and reason, and whether it comes from an advisory that is news."""
     policy, version = applied(plan).policy, applied(plan).version
-    project = plan.project(entry, key)[1]
-    if project and project.upstream and not entry.is_own:
+    if _is_upstreams(plan, key, entry):
         if policy.min_age and (ripe := entry.published + policy.min_age) > plan.now:
             yield AGE, f"{AGE}: it is below the minimum age until {utc(ripe)}", False
         file = Target.of(entry)
@@ -140,10 +145,20 @@ def _placed(plan: Overlay, key: bytes, entry: Entry, name: str, why: str, is_new
     return replace(hold, since=known.since, dates=known.dates) if known else hold
 
 
-def _standing(plan: Overlay, policy: Policy, hold: Hold, waived: int) -> Hold:
-    if hold.since <= waived:
+def _standing(plan: Overlay, listed: int | None, hold: Hold, waivers: list[Waiver]) -> Hold:
+    """`listed` is the date of an upstream's file."""
+    policy = applied(plan)
+
+    def covers(waiver: Waiver) -> bool:
+        """A licence is read only at admission, and has broken the rule ever since it was listed."""
+        was_there = hold.id == LICENSE and listed is not None and listed <= waiver.given
+        return (
+            min(hold.since, policy.licenses_version if was_there else hold.since) <= waiver.version
+        )
+
+    if any(map(covers, waivers)):
         return replace(hold, status=HoldStatus.ENDED)
-    if (end := end_of_grace(policy, hold)) > plan.now:
+    if (end := end_of_grace(policy.policy, hold)) > plan.now:
         reason = f"{hold.reason}, so it will be refused from {utc(end)}"
         return replace(hold, status=HoldStatus.WARNING, reason=reason)
     return hold
@@ -181,8 +196,8 @@ def waiver_name(target: Target | Entry, prefix: bytes) -> str:
     return sha256(f"{target.ecosystem}/{target.project}:".encode() + prefix).hexdigest()
 
 
-def _waived_until(plan: Overlay, key: bytes, entry: Entry) -> int:
-    """The version of the latest waiver of its project, its release or itself, or -1."""
+def _waivers_of(plan: Overlay, key: bytes, entry: Entry) -> list[Waiver]:
+    """Those in force for its project, its release or itself."""
     names = (waiver_name(entry, key[:it]) for it in (PROJECT_BYTES, RELEASE_BYTES, KEY_BYTES))
     saved = (decode(it, Waiver) for name in names if (it := plan.setting(WAIVERS, name)))
-    return max((it.version for it in saved if it.until > plan.now), default=-1)
+    return [it for it in saved if it.until > plan.now]

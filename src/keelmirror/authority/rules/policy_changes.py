@@ -16,6 +16,7 @@ from keelmirror.wire.policy import APPLIED_SETTING, LICENSE, UNREAD, Applied, Po
 from keelmirror.wire.writes import ApplyPolicy, Assess
 
 PASS = "policy", "pass"
+RULES = 1  # it rises when a release judges files differently, so that all are judged again
 
 
 class Pass(msgspec.Struct, frozen=True):
@@ -25,10 +26,12 @@ class Pass(msgspec.Struct, frozen=True):
     start: bytes | None = None  # the key to go on from, until it has ended
     licenses: bool = False  # whether it has to read them
     repaired: int = 0  # the last repair that it knows of, which may have merged other files in
+    rules: int = 0  # the RULES that it goes by
 
     @property
     def is_reading(self) -> bool:
-        return self.licenses and self.start is not None
+        is_outdated = bool(self.began) and self.rules < RULES
+        return is_outdated or (self.licenses and self.start is not None)
 
 
 def pass_of(plan: Overlay) -> Pass:
@@ -50,7 +53,12 @@ def take(plan: Overlay, step: PolicyStep) -> None:
 def applying(plan: Overlay, new: Policy) -> Applied:
     old = rules.applied(plan)
     is_alike = old.policy.deny_severity == new.deny_severity
-    return Applied(new, old.version if is_alike else plan.version)
+    has_same_licenses = {*old.policy.deny_licenses} == {*new.deny_licenses}
+    return Applied(
+        new,
+        old.version if is_alike else plan.version,
+        old.licenses_version if has_same_licenses else plan.version,
+    )
 
 
 def _apply(plan: Overlay, new: Policy) -> None:
@@ -70,7 +78,7 @@ def replace_policy(plan: Overlay, new: Applied) -> None:
 def start_pass(plan: Overlay, *, licenses: bool) -> None:
     last = pass_of(plan)
     plan.put_setting(
-        *PASS, encode(Pass(plan.version, b"", licenses or last.is_reading, last.repaired))
+        *PASS, encode(Pass(plan.version, b"", licenses or last.is_reading, last.repaired, RULES))
     )
 
 
@@ -118,7 +126,7 @@ def _waive(plan: Overlay, step: WaiveStep) -> None:
             continue  # it has been renewed meanwhile
         if op.seconds or old:
             # An objection that shares its version was not known to whoever gave it.
-            waiver = Waiver(str(each), op.reason, step.until(plan.now), plan.version - 1)
+            waiver = Waiver(str(each), op.reason, step.until(plan.now), plan.version - 1, plan.now)
             plan.put_setting(rules.WAIVERS, name, encode(waiver) if op.seconds else b"")
             plan.tally.leaves += 1
             sweep(plan, each)

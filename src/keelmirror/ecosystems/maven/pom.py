@@ -122,6 +122,15 @@ def _dependency(element: Element) -> Dependency:
     )
 
 
+def expanded(text: str, properties: Mapping[str, str]) -> str:
+    """What no property gives stays as it is."""
+    for _ in range(_MAX_STEPS):
+        if "${" not in text or len(text) > _MAX_VALUE:
+            break
+        text = _PROPERTY.sub(lambda it: properties.get(it[1], it[0])[:_MAX_VALUE], text)
+    return text
+
+
 class Model:
     """A POM with its parents, the nearest first. `given` properties count before theirs."""
 
@@ -135,16 +144,7 @@ class Model:
         self.own = self.filled(pom.own)
 
     def expand(self, text: str) -> str:
-        """What no property gives stays as it is."""
-
-        def value(found: re.Match[str]) -> str:
-            return self._properties.get(found[1], found[0])[:_MAX_VALUE]
-
-        for _ in range(_MAX_STEPS):
-            if "${" not in text or len(text) > _MAX_VALUE:
-                break
-            text = _PROPERTY.sub(value, text)
-        return text
+        return expanded(text, self._properties)
 
     def readings(self, text: str, others: Sequence[Mapping[str, str]] = ()) -> list[str]:
         """What it may expand to, whichever profiles are active. `others` are further profiles."""

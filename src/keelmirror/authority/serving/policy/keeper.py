@@ -17,16 +17,26 @@ from keelmirror.authority.rules import migration
 from keelmirror.authority.rules import policy as rules
 from keelmirror.authority.rules.overlay import Files, Licenses
 from keelmirror.authority.rules.plan import DeltaPlan
-from keelmirror.authority.rules.policy_changes import PASS, Pass, applying, pass_of
+from keelmirror.authority.rules.policy_changes import PASS, RULES, Pass, applying, pass_of
 from keelmirror.authority.rules.steps import Add, Edit, JudgeStep, Step, WaiveStep, may_waive
 from keelmirror.authority.serving.policy.reading import LicenseReader
 from keelmirror.ecosystems.licenses import speaks_for_release
+from keelmirror.ecosystems.spdx import is_known
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.node.restrictions import access_of, may_ask
 from keelmirror.node.server import GRANT, read_message, reply
 from keelmirror.node.time_slices import TimeSlicer
-from keelmirror.verify.leaves import RELEASE_BYTES, Entry, HoldStatus, Leaf, State, decode_leaves
+from keelmirror.verify.leaves import (
+    RELEASE_BYTES,
+    Entry,
+    HoldStatus,
+    Leaf,
+    State,
+    decode_leaves,
+    project_prefix,
+)
 from keelmirror.verify.records import decode_delta
+from keelmirror.verify.seals import FEED_SETTINGS
 from keelmirror.verify.verdict import is_held_by_policy_alone
 from keelmirror.wire.messages import decode, encode
 from keelmirror.wire.policy import (
@@ -59,9 +69,10 @@ class PolicyKeeper:
         self._waivers: list[Waiver] = []
         self._followed = 0  # the version that those are of
         self._policy = Policy()
+        self._orphans_of: Sequencer | None = None  # the term in which all were looked for
 
     async def keep_passing(self) -> None:
-        await self._while_leading(self._pass)
+        await asyncio.gather(*map(self._while_leading, (self._pass, self._find_orphans)))
 
     async def keep_time(self) -> None:
         await self._while_leading(self._judge_due)
@@ -149,7 +160,26 @@ class PolicyKeeper:
         poms = (it for it in self._licensed(steps) if speaks_for_release(it.entry))
         releases = {it.key[:RELEASE_BYTES] for it in poms}
         keys = [key for prefix in releases for key, _ in self._view().rows(prefix)]
-        return await self.judge(sequencer, keys)
+        is_mavens = any(type(it) is Add and it.entry.ecosystem == "maven" for it in steps)
+        return await self.judge(sequencer, keys + (self.reader.adopted() if is_mavens else []))
+
+    async def _find_orphans(self, sequencer: Sequencer) -> None:
+        """Only the leader knows which files lack a parent POM, so a new one reads Maven's again."""
+        if (
+            self._orphans_of is sequencer
+            or not rules.applied(sequencer.plan()).policy.deny_licenses
+        ):
+            return
+        after, pace = "", TimeSlicer()
+        while names := [*islice(self._view().projects("maven/", after), ROWS)]:
+            for after in names:
+                rows = self._view().rows(project_prefix(*after.split("/", 1)))
+                await self.judge(sequencer, [key for key, _ in rows])
+                if self._leading() is not sequencer:
+                    return
+                if pace.due():
+                    await pace.rest()
+        self._orphans_of = sequencer
 
     async def _pass(self, sequencer: Sequencer) -> None:
         """Its next part."""
@@ -239,7 +269,10 @@ class PolicyKeeper:
         if (access := access_of(plan.view, grant)).is_limited:
             waivers = [it for it in waivers if may_ask(plan.view, access, parse_target(it.target))]
         policy, unread = rules.applied(plan).policy, len(self._unread)
-        return reply(PolicyState(policy, waivers, share, unread, plan.view.version, job.index))
+        has_read = bool(plan.view.settings(FEED_SETTINGS))
+        return reply(
+            PolicyState(policy, waivers, share, unread, plan.view.version, job.index, has_read)
+        )
 
     async def serve_preview(self, request: web.Request) -> web.Response:
         ask, page, pace = await read_message(request, PreviewAsk), PreviewPage(), TimeSlicer()
@@ -250,6 +283,7 @@ class PolicyKeeper:
             found = await self.reader.read(files, pace) if ask.policy.deny_licenses else {}
             plan = self._sequencer().plan()
             plan.policy, plan.licenses = applying(plan, ask.policy), found
+            page.unlicensed += sum(it is not None and not is_known(it) for it in found.values())
             for key, entry in files:
                 why = _reasons(rules.judged(plan, key, entry))
                 if why and entry.state is not State.SEEN:
@@ -270,8 +304,8 @@ def _reasons(entry: Entry) -> str:
 def _passes(plan: DeltaPlan) -> tuple[Pass, Pass]:
     """The one that is saved, and the one to make. A repair by 0.6.0 has started none."""
     saved, repaired = pass_of(plan), repaired_at(plan.view)
-    is_due = saved.began and saved.repaired != repaired
-    return saved, Pass(plan.version, b"", saved.is_reading, repaired) if is_due else saved
+    is_due = saved.began and (saved.repaired != repaired or saved.rules < RULES)
+    return saved, Pass(plan.version, b"", saved.is_reading, repaired, RULES) if is_due else saved
 
 
 def _noting(saved: Pass, now: Pass) -> Edit:

@@ -36,6 +36,7 @@ class LicenseReader:
     def __init__(self, origin: OriginStore) -> None:
         self._origin = origin
         self._known: dict[tuple[str, bytes], Stated] = {}  # by ecosystem and digest
+        self._orphans: dict[Target, set[bytes]] = {}  # the keys of files, by the POM that they lack
         self._idle: list[asyncio.subprocess.Process] = []
         self._turns = asyncio.Semaphore(PROCESSES)
 
@@ -58,7 +59,7 @@ class LicenseReader:
         beside = {Target.of(entry): entry for _, entry in rest}
 
         async def in_archive(row: tuple[bytes, Entry]) -> None:
-            found[row[0], row[1].digest] = await self._inherited(Target.of(row[1]), beside)
+            found[row[0], row[1].digest] = await self._inherited(*row, beside)
             if pace.due():
                 await pace.rest()
 
@@ -74,18 +75,33 @@ class LicenseReader:
                 data = await self._origin.in_thread(Path(store.own_file(blob.digest)).read_bytes)
         return data if matches(data, blob.digest) else None
 
-    async def _inherited(self, file: Target, beside: dict[Target, Entry]) -> str | None:
-        """A parent that is not here leaves it unknown: to hold a POM would keep its parent out."""
-        source = licenses.stating_file(file)
-        for depth in range(MAX_PARENTS):
-            if not source:
-                break
+    async def _inherited(self, key: bytes, file: Entry, beside: dict[Target, Entry]) -> str | None:
+        """A parent that is not here leaves it unknown until it comes: to hold a POM would keep its
+        parent out.
+        """
+        source, chain = licenses.stating_file(Target.of(file)), list[Stated]()
+        while source and len(chain) < MAX_PARENTS and not licenses.is_settled(chain):
             if not (entry := beside.get(source) or self._admitted(source)):
-                return "" if depth else None
-            if not (stated := await self._stated(entry)) or stated.text:
-                return stated.text if stated else None
-            source = stated.parent
-        return ""
+                if not chain:
+                    return None
+                self._orphans.setdefault(source, set()).add(key)
+                break
+            if not (stated := await self._stated(entry)):
+                return None
+            source, chain = stated.parent, [*chain, stated]
+        return licenses.inherited(chain)
+
+    def adopted(self) -> list[bytes]:
+        """The keys of the saved files whose parent has come since they were read, each once."""
+        view, found = self._origin.signed_catalog.view(), list[bytes]()
+        for parent in [*filter(self._admitted, self._orphans)]:
+            keys = self._orphans.pop(parent)
+            saved = {
+                it for it in keys for leaf in view.at(it) if type(leaf) is Entry and leaf.has_bytes
+            }
+            found += saved
+            self._orphans.update({parent: keys - saved} if keys - saved else {})
+        return found
 
     def _admitted(self, file: Target) -> Entry | None:
         leaves = self._origin.signed_catalog.view().at(file.prefix)
