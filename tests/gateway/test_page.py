@@ -5,6 +5,7 @@ import zipfile
 from contextlib import ExitStack
 from datetime import UTC, datetime
 from types import SimpleNamespace
+from urllib.parse import quote
 
 import pytest
 
@@ -254,3 +255,60 @@ def test_each_format_gives_its_texts(site, tmp_path):
     for kind, description in (("pypi", "A wheel"), ("cargo", "A crate")):
         texts = site.gateway.get(f"/page/package?target=pkg:{kind}/described").json["texts"]
         assert (texts["description"], texts["readme"]) == (description, "Read me")
+
+
+def test_an_answer_that_cannot_be_renewed_calls_nothing_allowed(site, tmp_path):
+    site.cluster.publish(npm_tarball(tmp_path, "left-open"))
+    page, hanging = opened(site, "#target=pkg:npm/left-open"), []
+    expect(page.locator(".paste")).to_be_visible()
+    expect(page.locator("#age")).to_contain_text("s old")
+    page.route("**/page/package?*", lambda route: hanging.append(route))
+    site.cluster.revoke("pkg:npm/left-open@1.0.0")
+    expect(page.locator(".pill")).to_have_text(["unknown", "unknown"])
+    expect(page.locator(".paste")).to_have_count(0)
+    page.unroute("**/page/package?*")  # which lets them go on
+    expect(page.locator(".pill")).to_have_text(["revoked", "revoked"], timeout=120_000)
+
+
+def test_a_pin_or_a_pasted_refusal_finds_its_package(site, tmp_path):
+    site.cluster.publish(npm_tarball(tmp_path, "@acme/pinned"), wheel(tmp_path, "acme-pinned"))
+    Repository(site.gateway, "acme/tagged", site.cluster.admin_config.token).push(image(), "v1")
+    for text, target in {
+        "@acme/pinned@1.0.0": "pkg:npm/%40acme/pinned@1.0.0",
+        '"@acme/pinned": "^1.0.0",': "pkg:npm/%40acme/pinned",
+        "Acme_Pinned==1.0": "pkg:pypi/acme-pinned@1.0",
+        "acme/tagged:v1": "pkg:oci/acme/tagged@v1",
+        "keel: refused pkg:pypi/acme-pinned@1.0: held (a doubt)": "pkg:pypi/acme-pinned@1.0",
+    }.items():
+        rows = site.gateway.get(f"/page/projects?text={quote(text)}").json["rows"]
+        assert [it["target"] for it in rows] == [target], text
+
+
+def test_a_failed_search_is_tried_again_and_a_choice_keeps_the_focus(site):
+    (page := site.new_page()).route("**/page/projects?*", lambda route: route.abort())
+    page.goto(site.gateway.url)
+    sign_in(page, site.cluster.token)
+    expect(page.locator(".failure")).to_be_visible()
+    page.unroute("**/page/projects?*")
+    (npm := page.get_by_role("button", name="npm", exact=True)).click()
+    expect(npm).to_have_attribute("aria-pressed", "true")
+    expect(npm).to_be_focused()
+
+
+def test_a_restricted_or_young_package_is_called_so(site):
+    site.upstream.add_npm("infant", uploaded=datetime.now(UTC).isoformat())
+    site.cluster.keel("restrict", "npm/closed-", "--dir", site.cluster.folder)
+    for name, state in (("infant", "too new"), ("closed-one", "restricted")):
+        refusal = site.gateway.get(f"/page/package?target=pkg:npm/{name}").json["refusal"]
+        assert refusal["state"] == state and "publish" not in refusal["next_step"]
+
+
+def test_a_sign_out_that_fails_says_so_and_goes_on_trying(site):
+    page = signed_in(site, "cy", "web")
+    token = page.evaluate("sessionStorage.getItem('token')")
+    page.route("**/v1/login", lambda route: route.fulfill(status=503))
+    page.click("#leave")
+    expect(page.locator("#trouble")).to_contain_text("not signed out yet")
+    page.unroute("**/v1/login")
+    expect(page.locator("#trouble")).to_be_empty()
+    eventually(lambda: site.gateway.request("GET", "/page/me", token=token).status == 401)

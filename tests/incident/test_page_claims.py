@@ -13,6 +13,7 @@ from tests.support.browser import signed_in
 from tests.support.holds import Holds
 from tests.support.operating import token
 from tests.support.packages import npm_tarball, wheel
+from tests.support.registry_gateway import running_gateway
 
 
 def bundler(folder, name, version):
@@ -238,3 +239,19 @@ def test_an_intake_node_that_was_added_later_is_shown_when_it_dies(make_cluster,
     as_admin(cluster, page)
     expect(page.locator("#review .failure")).to_contain_text("alerts are missing (intake-0")
     expect(page.locator("#nodes tbody tr", has_text="intake-0")).to_contain_text("unreachable")
+
+
+def test_an_open_tab_drops_a_package_that_has_been_restricted(cluster, page, tmp_path):
+    cluster.publish(wheel(tmp_path, "closing"))
+    signed_in(cluster, page, view="#target=pkg:pypi/closing")
+    expect(page.locator("#files")).to_contain_text("allowed")
+    cluster.keel("restrict", "pypi/closing", "--dir", cluster.folder)
+    expect(page.locator("#package")).to_contain_text("restricted")
+    expect(page.locator("#files")).to_have_count(0)
+
+
+def test_a_gateway_is_shown_and_so_is_its_silence(cluster, page):
+    signed_in(cluster, page)
+    with running_gateway(cluster, "--workers", 1) as gateway:
+        expect(page.locator(f'#nodes tr[data-key$=":{gateway.port}"]')).to_contain_text("serving")
+    expect(page.locator("#warnings")).to_contain_text("gw-1 gives no status")

@@ -23,6 +23,8 @@ def test_a_revoked_package_shows_its_installs_as_text(cluster, page, tmp_path):
     expect(card.locator("tbody")).to_contain_text(MARKUP)
     lines = {(it["folder"], it["job"], it["packages"]) for it in exported(page, "#installed")}
     assert lines == {(f"{tmp_path}/app{at}", f"job {at}", "pkg:npm/worm@1.0.0") for at in (0, 1)}
+    page.set_viewport_size({"width": 390, "height": 800})
+    assert page.evaluate("document.documentElement.scrollWidth") <= 390
     card.get_by_text("Only after its stop").click()
     expect(card.locator(".headline")).to_have_text("No install after its stop is on record")
     cluster.kill("mirror-1")

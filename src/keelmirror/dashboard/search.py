@@ -121,6 +121,28 @@ async def find_targets(view: View, typed: str) -> list[Target]:
     return list(found)
 
 
+def targets_in(text: str) -> list[Target]:
+    """What a pasted text may name exactly, the likeliest first. It is for those without a catalog."""
+    text = subject_of(text.strip()).strip("\"'`")
+    with suppress(KeelError):
+        if (target := parse_target(text)).project:
+            return [target.release]
+    readings = (
+        it for each in (text, *other_meanings(unquote(text))) for it in _all_readings(each.strip())
+    )
+    found = dict.fromkeys(filter(None, map(_target_of, readings)))
+    return sorted(found, key=lambda it: not it.version)
+
+
+def _target_of(reading: _Reading) -> Target | None:
+    kind, name, version = reading
+    with suppress(KeelError):
+        if is_exact := bool(version and (kind.by_digest or kind.is_exact(version))):
+            kind.check_version(version)
+        return Target(kind.name, kind.normalize(name), version if is_exact else None)
+    return None
+
+
 def _all_readings(typed: str) -> list[_Reading]:
     """In the ecosystem that the text begins with, and then in each."""
     text, kinds = unquote(typed), _likeliest_first(typed)
@@ -164,12 +186,10 @@ def _readings(kinds: list[Ecosystem], text: str) -> Iterator[_Reading]:
 
 def _named(view: View, readings: list[_Reading]) -> list[Target]:
     found: dict[Target, None] = {}
-    for kind, name, version in readings:
+    for target in filter(None, map(_target_of, readings)):
         with suppress(KeelError):
-            if is_exact := bool(version and (kind.by_digest or kind.is_exact(version))):
-                kind.check_version(version)
-            for listed in _listed_as(view, Target(kind.name, kind.normalize(name))):
-                found[Target(kind.name, listed, version if is_exact else None)] = None
+            for listed in _listed_as(view, target.whole):
+                found[Target(target.ecosystem, listed, target.version)] = None
     return list(found)
 
 

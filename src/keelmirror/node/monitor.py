@@ -3,6 +3,8 @@
 import asyncio
 import math
 import time
+from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
@@ -17,13 +19,14 @@ from keelmirror.config import (
     Peer,
 )
 from keelmirror.errors import KeelError
-from keelmirror.node.health import Health, assess, read_status
+from keelmirror.node.health import Health, add_gateways, assess, read_status
 from keelmirror.node.signed_catalog import SignedCatalog
 from keelmirror.trust.tokens import reading_token
 from keelmirror.verify.beats import period
 from keelmirror.wire.calls import NODE_FAILURES, describe
+from keelmirror.wire.gateways import GATEWAYS, HeardGateway, HeardGateways
 from keelmirror.wire.http import Caller
-from keelmirror.wire.messages import STATUS, Status
+from keelmirror.wire.messages import STATUS, Status, decode
 
 REUSE_SECONDS = 0.9  # of an answer, however many are watching
 BEHIND_SECONDS = 0.2  # of that of a node which lacks this replica's version
@@ -71,6 +74,8 @@ class _Probe:
     answered: float = -math.inf
     answer: Status | str = NO_ANSWER
     version: int = 0  # that it last reported
+    gateways: Sequence[HeardGateway] = ()  # a mirror's
+    listed: float = -math.inf  # when it gave those
 
 
 class Monitor:
@@ -101,7 +106,16 @@ class Monitor:
                 await asyncio.wait([task], timeout=left)
         overdue = time.monotonic() - SILENT_SECONDS
         answers = [NO_ANSWER if it.task and it.asked <= overdue else it.answer for it in probes]
-        return assess(peers, answers, self._signed_catalog.config.max_age, time.time())
+        health = assess(peers, answers, max_age := self._signed_catalog.config.max_age, time.time())
+        if not roles:
+            mirrors = (it for it, node in zip(probes, health.nodes, strict=True) if not node.error)
+            heard = [
+                replace(it, age=it.age + now - each.listed)
+                for each in mirrors
+                for it in each.gateways
+            ]
+            add_gateways(health, heard, max_age)
+        return health
 
     def versions(self) -> dict[str, int]:
         """What each URL last reported. A node that has fallen silent still has that much."""
@@ -112,6 +126,10 @@ class Monitor:
             raw = await self._caller.read(url, STATUS, patience=PATIENCE_SECONDS)
             probe.answer = status = read_status(raw)
             probe.version = status.version
+            if status.role == "mirror" and time.monotonic() > probe.listed + REUSE_SECONDS:
+                with suppress(*NODE_FAILURES):
+                    raw = await self._caller.read(url, GATEWAYS, patience=SILENT_SECONDS)
+                    probe.gateways, probe.listed = decode(raw, HeardGateways), time.monotonic()
         except (*NODE_FAILURES, KeelError) as error:
             probe.answer = describe(error)
         finally:

@@ -5,6 +5,7 @@ import { redraw, state } from "./state.js";
 
 const PATIENCE_MS = 90_000;
 const RETRY_MS = 2000;
+const OVERDUE_MS = 15_000;
 const REST = 2; // a slow answer is not asked for again until this many times its duration has passed
 
 export async function ask(path, query = {}, { body, signal = AbortSignal.timeout(PATIENCE_MS) } = {}) {
@@ -40,6 +41,7 @@ export function watch(path, query, stamp = "") {
   used.add(key);
   if (!answers.has(key)) answers.set(key, { due: 0 });
   const answer = answers.get(key);
+  if (answer.stamp !== stamp) answer.behind ??= performance.now();
   if (!answer.loading && answer.stamp !== stamp && performance.now() >= answer.due) load(answer, path, query, stamp);
   return answer;
 }
@@ -49,14 +51,21 @@ async function load(answer, path, query, stamp) {
   answer.loading = new AbortController();
   try {
     const signal = AbortSignal.any([answer.loading.signal, AbortSignal.timeout(PATIENCE_MS)]);
-    Object.assign(answer, { value: await ask(path, query, { signal }), error: undefined, stamp });
+    Object.assign(answer, { value: await ask(path, query, { signal }), error: undefined, stamp, behind: undefined });
     answer.due = performance.now() + REST * (performance.now() - began);
   } catch (error) {
+    if (error.cause === 403) answer.value = undefined; // it is no longer the viewer's to see
     // Bad input stays bad. Anything else is tried again.
     Object.assign(answer, { error, stamp: error.cause === 400 ? stamp : undefined, due: performance.now() + RETRY_MS });
   }
   answer.loading = undefined;
   redraw();
+}
+
+/** Whether a package's state is shown from an answer that could not be renewed. */
+export function showsOldStates() {
+  const isOld = ({ value, error, behind }) => value && (error || performance.now() - behind > OVERDUE_MS);
+  return [...answers].some(([key, answer]) => /^\["(project|search)"/.test(key) && isOld(answer));
 }
 
 export function askAgain(...paths) {

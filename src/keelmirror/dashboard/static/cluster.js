@@ -1,6 +1,6 @@
 // Following the nodes, and what to conclude when this replica falls silent.
 
-import { ask } from "./api.js";
+import { ask, showsOldStates } from "./api.js";
 import { credential } from "./session.js";
 import { redraw, state } from "./state.js";
 
@@ -29,7 +29,7 @@ export function isBehind() {
 }
 
 /** Whether there may be stops that the page does not show. */
-export const isInDoubt = () => isOutdated() || !state.cluster.health.leader || isBehind();
+export const isInDoubt = () => isOutdated() || !state.cluster.health.leader || isBehind() || showsOldStates();
 
 export async function followCluster() {
   for (;;) {

@@ -3,6 +3,8 @@
 
 const LOGIN = "/v1/login";
 const NO_PROVIDER = 400;
+const ENDING_MS = 20_000;
+const RETRY_MS = 2000;
 
 const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 const base64url = (bytes) => btoa(String.fromCharCode(...bytes)).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
@@ -70,9 +72,23 @@ export async function backFromProvider() {
 /** What the token may do and when it ends, unless it was typed in. */
 export const granted = () => JSON.parse(sessionStorage.getItem("grant"));
 
-/** A token that was typed in is not the page's to end. */
-export function endGrantedToken() {
-  const token = sessionStorage.getItem("granted");
-  for (const name of ["granted", "grant"]) sessionStorage.removeItem(name);
-  if (token) fetch(LOGIN, { method: "DELETE", headers: { Authorization: `Bearer ${token}` }, keepalive: true }).catch(() => {});
+/**
+ * A token that was typed in is not the page's to end. For as long as one that it was granted may
+ * still work, it keeps trying, and `tell` has that said. Also call it after a reload.
+ */
+export async function endGrantedToken(tell, { resumes = false } = {}) {
+  const token = sessionStorage.getItem(resumes ? "ending" : "granted");
+  if (!token) return;
+  if (!resumes) for (const name of ["granted", "grant"]) sessionStorage.removeItem(name);
+  sessionStorage.setItem("ending", token);
+  tell("Signing out…");
+  for (;;) {
+    const options = { method: "DELETE", headers: { Authorization: `Bearer ${token}` }, keepalive: true, signal: AbortSignal.timeout(ENDING_MS) };
+    const response = await fetch(LOGIN, options).catch(() => undefined);
+    if (response?.ok || response?.status === 401) break;
+    tell("You are not signed out yet: the cluster has not confirmed it, so your token may still work. This tab keeps trying while it is open.");
+    await new Promise((wake) => setTimeout(wake, RETRY_MS));
+  }
+  if (sessionStorage.getItem("ending") === token) sessionStorage.removeItem("ending");
+  tell("");
 }

@@ -18,12 +18,14 @@ export function signIn(token) {
 
 export function signOut(why = "") {
   sessionStorage.removeItem("token");
-  endGrantedToken();
   changed(why);
+  endGrantedToken((text) => tell(why || text));
 }
 
+const tell = (trouble) => (byId("trouble").textContent = trouble);
+
 function changed(trouble) {
-  byId("trouble").textContent = trouble;
+  tell(trouble);
   byId("gate").hidden = Boolean(credential());
   byId("search").hidden = byId("leave").hidden = !credential();
   if (!credential()) hasProvider().then((has) => (byId("provider").hidden = !has));
@@ -46,4 +48,5 @@ export function startSession() {
   byId("provider").onclick = () => goToProvider().catch(failed);
   backFromProvider().then((token) => token && signIn(token), failed);
   changed("");
+  endGrantedToken(tell, { resumes: true });
 }

@@ -8,9 +8,10 @@ from shlex import quote
 import msgspec
 
 from keelmirror.agent.indexes.comparison import known_of
+from keelmirror.agent.registry.remote import RemoteCaller
 from keelmirror.client.bundles import bundled_in
 from keelmirror.client.client import Client
-from keelmirror.client.freshness.refusals import refusal_of
+from keelmirror.client.freshness.refusals import is_policys, refusal_of
 from keelmirror.dashboard.ordering import target_order
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import BLOB, is_linked, is_tag
@@ -18,7 +19,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.versions import ProjectVersions, Version
 from keelmirror.errors import Cause, Refused
 from keelmirror.verify.leaves import Entry, Leaf, State
-from keelmirror.verify.verdict import allowed_files, is_stopped
+from keelmirror.verify.verdict import allowed_files, is_stopped, warnings_of
 from keelmirror.wire.wants import MIN_AGE
 
 ALLOWED, UPSTREAM, TOO_NEW = "allowed", "not admitted yet", "too new"
@@ -38,6 +39,7 @@ class Row(msgspec.Struct):
     version: str
     state: str
     reason: str = ""  # why it is refused, in whole or in part
+    warning: str = ""  # from when the policy will refuse it
     notice: str | None = None  # why it is deprecated or yanked
     published: int = 0
     digest: str = ""  # of the image that a tag names
@@ -58,7 +60,7 @@ class Versions:
         self.rows = [row for it in ordered if (row := self._row(it))]
 
     @classmethod
-    async def proved(cls, client: Client, project: Target) -> "Versions":
+    async def proved(cls, client: Client, project: Target, caller: RemoteCaller) -> "Versions":
         """Raises Refused if an install could not list it either."""
         (leaves,) = await client.lookup([project], unless_young=True)
         if not any(type(it) is Entry for it in leaves) and (
@@ -66,7 +68,7 @@ class Versions:
         ):
             raise Refused([refusal])
         found = await asyncio.to_thread(cls, project, leaves)
-        await found._note_bundled_stops(client)
+        await found._note_bundled_stops(client, caller)
         await found._add_too_new(client)
         return found
 
@@ -126,6 +128,7 @@ class Versions:
             return None
         published = min(filter(None, (it.published for it in files)), default=0)
         row = Row(version, ALLOWED, notice=own.notice if own else None, published=published)
+        row.warning = "; ".join(dict.fromkeys(why for it in files for why in warnings_of(it)))
         if verdict.state is State.SEEN:
             row.state = ALLOWED if allowed_files(files) else UPSTREAM
         elif verdict.state is State.DELETED:
@@ -137,18 +140,20 @@ class Versions:
             row.reason = refusal.reason
         return row
 
-    async def _note_bundled_stops(self, client: Client) -> None:
+    async def _note_bundled_stops(self, client: Client, caller: RemoteCaller) -> None:
         inside = await bundled_in(client, allowed_files(self._leaves))
         packages = list({it for each in inside.values() for it in each})
         found = await client.verdicts(packages) if packages else []
-        stops = {packages[it.position]: it for it in found if it.cause is Cause.REVOKED}
+        found = [it for it in found if it.cause is Cause.REVOKED and not is_policys(it)]
+        stops = {packages[it.position]: it for it in (*found, *await caller.refusals(packages))}
         rows = {it.version: it for it in self.rows}
         for entry, bundled in inside.items():
             if (stop := next(filter(None, map(stops.get, bundled)), None)) and (
                 row := rows.get(entry.version)
             ):
                 row.state = "refused"
-                row.reason = f"it bundles {stop.package}, which is {stop.state}: {stop.reason}"
+                why = stop.reason if stop.is_restricted else f"{stop.state}: {stop.reason}"
+                row.reason = f"it bundles {stop.package}, which is {why}"
 
     async def _add_too_new(self, client: Client) -> None:
         if (leaf := self._grouped.leaf).document:

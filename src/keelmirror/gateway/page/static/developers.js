@@ -6,7 +6,9 @@ import { backFromProvider, endGrantedToken, goToProvider, hasProvider } from "./
 import { settingsView } from "./settings.js";
 
 const PATIENCE_MS = 90_000;
-const RENEW_MS = 30_000; // so that a tab that is left open does not go on calling a version allowed
+const BELIEVED_MS = 30_000; // at most, and no longer than the metadata behind the answer is fresh
+const RETRY_MS = 2000;
+const TICK_MS = 500;
 const credential = () => sessionStorage.getItem("token");
 
 async function ask(path, query = {}) {
@@ -22,47 +24,93 @@ async function ask(path, query = {}) {
   return answer;
 }
 
-async function view(address) {
+/** Asks for what the address names. It gives a function that draws that, and for how many ms it may be believed. */
+async function load(address) {
   const me = await ask("me");
   byId("source").textContent = me.name;
-  if (address.settings) return settingsView(address.settings, credential());
-  if (address.target) return packageView(await ask("package", { target: address.target }), address);
+  if (address.settings) {
+    const drawn = await settingsView(address.settings, credential());
+    return { view: () => drawn };
+  }
+  if (address.target) {
+    const found = await ask("package", { target: address.target });
+    return { view: (isOld) => packageView(found, address, isOld), lasts: Math.min(1000 * found.lasts, BELIEVED_MS) };
+  }
   const { text = "", ecosystem = "", own = "false", after = "" } = address;
-  return projectsView(await ask("projects", { text, ecosystem, own, after }), address, me.ecosystems);
+  const found = await ask("projects", { text, ecosystem, own, after });
+  return { view: () => projectsView(found, address, me.ecosystems) };
 }
 
-let drawings = 0;
+// The first clock may stand still while a computer sleeps, and the second may be put back.
+const now = () => [performance.now(), Date.now()];
+const since = (then) => Math.max(...now().map((it, at) => it - then[at]));
+
+let shown = {}; // `view` and `lasts`, when it was `asked`, and whether it is `loading`, has `failed` or `isOld`
 
 async function draw({ quietly = false } = {}) {
-  const turn = ++drawings;
   for (const id of ["search", "menu", "leave"]) byId(id).hidden = !credential();
   byId("gate").hidden = Boolean(credential());
   if (!credential()) {
+    shown = {};
     byId("source").textContent = "";
     hasProvider().then((has) => (byId("provider").hidden = !has));
     return show(byId("board"));
   }
-  if (!quietly) show(byId("board"), make("p.remark", "Loading…"));
+  const address = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  // A list stays until the next has come, so that its buttons keep the focus.
+  if (!quietly && (address.target || shown.lasts !== undefined || !shown.view)) present(make("p.remark", "Loading…"));
+  const asked = now();
+  const turn = (shown = { ...(quietly && shown), loading: true });
   try {
-    const drawn = await view(Object.fromEntries(new URLSearchParams(location.hash.slice(1))));
-    if (turn === drawings) show(byId("board"), drawn);
+    const loaded = await load(address);
+    if (turn !== shown) return;
+    shown = { ...loaded, asked };
+    paint();
   } catch (error) {
-    if (turn !== drawings) return;
+    if (turn !== shown) return;
+    shown = { asked: now(), failed: error.cause !== 400 };
     if (error.cause === 401) signOut("That token is not valid, or has ended. Sign in again.");
-    else show(byId("board"), make("p.card.failure", { role: "alert" }, make("bdi", error.message)));
+    else present(make("p.card.failure", { role: "alert" }, make("bdi", error.message)));
   }
 }
 
+function present(...content) {
+  const hadFocus = byId("board").contains(document.activeElement);
+  show(byId("board"), content);
+  if (hadFocus && document.activeElement === document.body) byId("board").focus({ preventScroll: true });
+}
+
+const ageText = () => `${shown.isOld ? "Not known just now. The last answer is" : "This answer is"} ${Math.floor(since(shown.asked) / 1000)} s old.`;
+
+function paint() {
+  shown.isOld = since(shown.asked) > shown.lasts;
+  present(shown.lasts !== undefined && make(`p.${shown.isOld ? "failure" : "remark"}`, { id: "age" }, ageText()), shown.view(shown.isOld));
+}
+
+/** So that a tab that is left open neither goes on calling a version allowed, nor keeps an error. */
+function tick() {
+  if (!credential() || document.hidden || !shown.asked) return;
+  const age = since(shown.asked);
+  if (shown.lasts !== undefined) {
+    if (shown.isOld === age > shown.lasts) byId("age").textContent = ageText();
+    else paint();
+  }
+  const isDue = shown.failed ? age > RETRY_MS : age > Math.max(shown.lasts / 3, RETRY_MS);
+  if (isDue && !shown.loading) draw({ quietly: true });
+}
+
+const tell = (trouble) => (byId("trouble").textContent = trouble);
+
 function signOut(why = "") {
   sessionStorage.removeItem("token");
-  endGrantedToken();
-  byId("trouble").textContent = why;
+  tell(why);
+  endGrantedToken((text) => tell(why || text));
   draw();
 }
 
 function signIn(token) {
   sessionStorage.setItem("token", token);
-  byId("trouble").textContent = "";
+  tell("");
 }
 
 byId("gate").onsubmit = (event) => {
@@ -76,14 +124,16 @@ byId("gate").onsubmit = (event) => {
 byId("search").onsubmit = (event) => {
   event.preventDefault();
   const text = byId("query").value.trim();
-  location.hash = new URLSearchParams(/^pkg:/i.test(text) ? { target: text } : { text });
+  const before = location.hash;
+  location.hash = new URLSearchParams(/^pkg:\S+$/i.test(text) ? { target: text } : { text });
+  if (location.hash === before) draw();
 };
 byId("leave").onclick = () => signOut();
 byId("provider").onclick = () => goToProvider().catch((error) => signOut(error.message));
 addEventListener("hashchange", () => draw());
-const renew = () => credential() && !document.hidden && location.hash.includes("target=") && draw({ quietly: true });
-setInterval(renew, RENEW_MS);
-document.addEventListener("visibilitychange", renew);
+setInterval(tick, TICK_MS);
+document.addEventListener("visibilitychange", tick);
+endGrantedToken(tell, { resumes: true });
 
 try {
   const granted = await backFromProvider();
@@ -92,6 +142,6 @@ try {
     if (!location.hash) history.replaceState(null, "", "#settings=pip");
   }
 } catch (error) {
-  byId("trouble").textContent = error.message;
+  tell(error.message);
 }
 draw();

@@ -5,7 +5,8 @@ import { iso } from "./format.js";
 import { card, choice, href, table, toPaste } from "./pieces.js";
 
 const ROWS = 100;
-const TONES = { allowed: "good", revoked: "bad", refused: "bad", "not admitted yet": "plain" };
+const TONES = { allowed: "good", revoked: "bad", refused: "bad", "not admitted yet": "plain", unknown: "plain" };
+const INSTALLABLE = ["allowed", "not admitted yet"];
 const UPSTREAMS = ["npm", "pypi", "cargo", "golang", "maven"];
 
 const pill = (state) => make(`span.pill.${TONES[state] ?? "warn"}`, state);
@@ -13,7 +14,7 @@ const link = (target, text) => make("a", { href: href({ target }) }, make("code"
 
 export function projectsView({ rows, next, limited }, { text, ecosystem, own, after }, ecosystems) {
   const asked = { text, ecosystem, own };
-  const row = (it) => [link(it.target, it.name), it.ecosystem, it.own ? "published here" : "upstream"];
+  const row = (it) => [link(it.target, [it.name, it.version].filter(Boolean).join(" ")), it.ecosystem, it.own ? "published here" : "upstream"];
   // Only a click sends a name upstream, since what is typed may be a private one.
   const elsewhere = (ecosystem ? [ecosystem] : UPSTREAMS).map((kind) => [" ", link(`pkg:${kind}/${encodeURIComponent(text)}`, kind)]);
   return card(
@@ -34,6 +35,7 @@ function about({ chosen, command, texts, ecosystem }) {
   return [
     make("p.chosen", make("code", chosen.version), " ", pill(chosen.state)),
     chosen.reason && make("p.reason", make("bdi", chosen.reason)),
+    chosen.warning && make("p.warn", make("bdi", chosen.warning)),
     chosen.notice !== null && make("p.warn", "Deprecated or yanked. ", make("bdi", chosen.notice)),
     texts?.description && make("p.description", make("bdi", texts.description)),
     command && toPaste(command),
@@ -43,7 +45,14 @@ function about({ chosen, command, texts, ecosystem }) {
   ];
 }
 
-export function packageView(found, { target, all }) {
+/** Nothing is called installable on an old word. */
+function doubted(found) {
+  const row = (it) => it && (INSTALLABLE.includes(it.state) ? { ...it, state: "unknown" } : it);
+  return { ...found, command: undefined, chosen: row(found.chosen), versions: found.versions?.map(row) };
+}
+
+export function packageView(answer, { target, all }, isOld) {
+  const found = isOld ? doubted(answer) : answer;
   const title = [make("code", found.name), " ", make("span.remark", found.ecosystem)];
   if (found.refusal) {
     const { state, reason, next_step: next } = found.refusal;
@@ -52,7 +61,7 @@ export function packageView(found, { target, all }) {
   const isImage = found.ecosystem === "oci";
   const row = (it) => [
     link(`${found.project}@${encodeURIComponent(it.version)}`, it.version),
-    [pill(it.state), it.reason && make("p.remark", make("bdi", it.reason))],
+    [pill(it.state), (it.reason || it.warning) && make("p.remark", make("bdi", it.reason || it.warning))],
     isImage && make("code", it.digest.slice(0, 19)),
     it.published ? make("time", iso(it.published).slice(0, 10)) : "–",
   ].filter(Boolean);
