@@ -23,5 +23,5 @@ def test_those_of_the_last_release_keep_working_and_are_named_as_gaps(releases, 
         assert answer(cluster, target)["gaps"] == [
             "mirror-0: its release keeps no install records",
             "mirror-1: it has served machines of release 0.5.0, which report no installs",
-            "old fetched it and reported no install",
+            f"old fetched it and reported no install: {target}",
         ]

@@ -156,8 +156,8 @@ def _standing(plan: Overlay, listed: int | None, hold: Hold, waivers: list[Waive
             min(hold.since, policy.licenses_version if was_there else hold.since) <= waiver.version
         )
 
-    if any(map(covers, waivers)):
-        return replace(hold, status=HoldStatus.ENDED)
+    if waiver := next(filter(covers, waivers), None):
+        return replace(hold, status=HoldStatus.ENDED, since=min(hold.since, waiver.version))
     if (end := end_of_grace(policy.policy, hold)) > plan.now:
         reason = f"{hold.reason}, so it will be refused from {utc(end)}"
         return replace(hold, status=HoldStatus.WARNING, reason=reason)
