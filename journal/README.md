@@ -119,6 +119,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [who-fetched-it](who-fetched-it.md): Mirrors record downloads cheaply, and search them slowly.
 - [gaps-in-the-access-log](gaps-in-the-access-log.md): When `keel who` may call its answer complete.
 - [install-reports](install-reports.md): Machines report what they install.
+- [what-complete-needs](what-complete-needs.md): What a report has, when it is sent, and what is only unsure.
 - [following-an-incident](following-an-incident.md): The web page for incidents.
 - [what-the-page-may-claim](what-the-page-may-claim.md): What that page may call allowed or stopped.
 - [webhooks](webhooks.md): Webhooks, with their secrets sealed for the replicas.

@@ -163,3 +163,13 @@ def test_each_build_of_a_gradle_daemon_is_reported(site, trial):
 
     cold_and_cached(trial, "gradle", "--daemon", "-q", "gather", prepare=prepare)
     await_places(site, BOTH, f"pkg:maven/{GROUP}/daemons")
+
+
+def test_an_install_in_a_script_is_dated_by_its_own_start(site, trial):
+    trial.publish(wheel(trial.dist, trial.name, "1.0"))
+    trial.plain("uv", "venv", "-q", "--python", sys.executable)
+    install = f"{shutil.which('uv', path=trial.env['PATH'])} pip install -q {trial.name}"
+    said = trial.run("sh", "-c", f"sleep 6; date -u -d '3 seconds ago' +%FT%TZ; {install}")
+    await_places(
+        site, {("pc", "project")}, f"pkg:pypi/{trial.name}", "--since", said.stdout.strip()
+    )

@@ -123,12 +123,12 @@ async def find_targets(view: View, typed: str) -> list[Target]:
 
 def targets_in(text: str) -> list[Target]:
     """What a pasted text may name exactly, the likeliest first. It is for those without a catalog."""
-    text = subject_of(text.strip()).strip("\"'`")
+    bare = (text := subject_of(text.strip())).strip("\"'`")
     with suppress(KeelError):
-        if (target := parse_target(text)).project:
+        if (target := parse_target(bare)).project:
             return [target.release]
     readings = (
-        it for each in (text, *other_meanings(unquote(text))) for it in _all_readings(each.strip())
+        it for each in (bare, *other_meanings(unquote(text))) for it in _all_readings(each.strip())
     )
     found = dict.fromkeys(filter(None, map(_target_of, readings)))
     return sorted(found, key=lambda it: not it.version)

@@ -1,5 +1,6 @@
 """Noting what the gate has had judged, for the report of the command that it asks about."""
 
+import time
 from collections.abc import Awaitable, Collection, Iterable, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
@@ -49,7 +50,7 @@ async def noted(
         report.uses_daemon |= WITH_DAEMON in line
         report.has_daemon |= DAEMON in line
         if install := answer.get("install"):
-            report.has_installer = True
+            report.has_installer, report.begun = True, report.begun or time.time()
             report.runs_tool |= install["runs_tool"]
             report.destinations |= dict.fromkeys(install["folders"], install["ecosystem"])
     return answer

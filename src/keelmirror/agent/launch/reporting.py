@@ -46,6 +46,7 @@ class RunReporter:
         self._midway, self._has_ended = asyncio.Lock(), False
         self._trees_read: object = None  # how they were dated then
         self._sent_at: object = None  # how much had been noted then
+        self._began = command.since
         self._sent_unsure = set[Package]()
 
     def end(self) -> asyncio.Task[None] | None:
@@ -116,7 +117,9 @@ class RunReporter:
         for each in (report, *self._above):
             each.sent, each.sent_refusals = each.sent | new, each.sent_refusals | refused
         link, listed = self._service.client.link, [*(found.installed if found.whole else new)]
-        about = link, self._folder, env, command.since
+        if not command.installer and (new or unsure or refused):  # a shell may be days old
+            self._began, report.begun = report.begun or self._began, 0
+        about = link, self._folder, env, self._began
         reports = reports_of(*about, listed, found.whole, refused, [*unsure])
         await Outbox(link).send(reports, PROMPT_SECONDS, lingers=not has_ended)
 

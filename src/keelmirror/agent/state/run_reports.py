@@ -30,6 +30,7 @@ class RunReport:
     runs_tool: bool = False  # or the like of npx
     uses_daemon: bool = False  # or Gradle
     has_daemon: bool = False  # which has started one of its own
+    begun: float = 0  # when the first install since its last report did, by the wall clock
     code: int | None = None  # its exit code
     sent: set[Package] = field(default_factory=set)  # for it, or for a command below it
     sent_refusals: set[str] = field(default_factory=set)

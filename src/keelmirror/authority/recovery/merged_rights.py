@@ -180,7 +180,7 @@ def policy(trail: Trail, ours: bytes, theirs: bytes, contested: list[str]) -> by
         if _rules(value.policy) == _rules(rules):
             return text
     since = min(it.version for it in values if it.policy.deny_severity == rules.deny_severity)
-    return msgspec.json.encode(Applied(rules, since))
+    return msgspec.json.encode(Applied(rules, since, max(it.licenses_version for it in values)))
 
 
 def _rules(rules: Policy) -> Items:
