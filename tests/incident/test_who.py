@@ -6,6 +6,7 @@ import random
 import re
 import shutil
 import signal
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -192,9 +193,9 @@ async def test_downloads_that_wait_for_a_stalled_disk_are_never_left_out_in_sile
 
     def searches():
         children = " ".join(it.read_text() for it in Path(f"/proc/{pid}").glob("task/*/children"))
-        return [
-            int(it) for it in children.split() if search in Path(f"/proc/{it}/cmdline").read_text()
-        ]
+        with suppress(FileNotFoundError, ProcessLookupError):  # another child has just ended
+            lines = {int(it): Path(f"/proc/{it}/cmdline").read_text() for it in children.split()}
+            return [pid for pid, line in lines.items() if search in line]
 
     with locked(cluster.data("mirror-0") / "trail" / "lock"):
         await probe.fetch("mirror-0", [file], machine="first")
