@@ -122,7 +122,7 @@ async def find_targets(view: View, typed: str) -> list[Target]:
 
 
 def targets_in(text: str) -> list[Target]:
-    """What a pasted text may name exactly, the likeliest first. It is for those without a catalog."""
+    """What a pasted text may name exactly, the likeliest first, without asking the catalog."""
     bare = (text := subject_of(text.strip())).strip("\"'`")
     with suppress(KeelError):
         if (target := parse_target(bare)).project:

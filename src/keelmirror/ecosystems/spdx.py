@@ -14,7 +14,8 @@ _TITLE = 200  # characters at the start of a licence's whole text
 _OPERATOR = re.compile(r"([()]|(?<![^\s)])(?:AND|OR)(?![^\s(]))", re.IGNORECASE)
 _LATER = re.compile(r",? or (\(at your option\) )?(any )?(later|newer|higher|above)", re.IGNORECASE)
 _IN_NAMES = re.compile(  # which would be taken for operators
-    r"(?P<CDDL>common development and distribution)|(?P<Lesser>library or lesser|lesser or library)",
+    r"(?P<CDDL>common development and distribution)"
+    r"|(?P<Lesser>library or lesser|lesser or library)",
     re.IGNORECASE,
 )
 _OFFER = re.compile(r"(?i)\b(dual|either)\b|, or\b")
@@ -29,7 +30,8 @@ _COMMONS_TERMS = {
     r"\bSA\b|share.?alike": "SA",
 }
 _GNU = re.compile(
-    r"(?P<AGPL>\b(GNU)?A-?GPL|affero)|(?P<LGPL>\b(GNU)?L-?GPL|(lesser|library) (gnu )?(general|gpl|public))"
+    r"(?P<AGPL>\b(GNU)?A-?GPL|affero)"
+    r"|(?P<LGPL>\b(GNU)?L-?GPL|(lesser|library) (gnu )?(general|gpl|public))"
     r"|(?P<GPL>\b(GNU)?GPL|(general|gnu) public licen[cs]e)",
     re.IGNORECASE,
 )

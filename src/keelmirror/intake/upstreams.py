@@ -225,7 +225,8 @@ class Registries:
                 return found
             found = self.unrestricted(project.ecosystem)
             if not leaf and self._is_among_restricted_own(project):
-                if not (found := [it for it in found if it.registry.source]):
+                found = [it for it in found if it.registry.source]
+                if not found:
                     raise Absent(
                         "it is among restricted names of your own, so the default upstream is not"
                         f" asked for it{NEXT_STEP}check the name, or if it is public, add it to"

@@ -66,8 +66,8 @@ def _note_if_daemons(commands: Commands, reader: int, jar: str) -> None:
 def note_met(packages: _Packages, *, are_installed: bool = True) -> None:
     """At a command's end they are read later, and only if they are for a report.
 
-    Before that, it notes what no tree may show in the end: what an installer takes from a cache, and
-    what it has laid, which it takes out again if a script fails.
+    Before that, it notes what no tree may show in the end: what an installer takes from a cache,
+    and what it has laid, which it takes out again if a script fails.
     """
     if not (asking := _asking.get()):
         return

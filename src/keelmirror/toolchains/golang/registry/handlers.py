@@ -53,9 +53,9 @@ async def _module(exchange: Exchange, name: str, version: str | None = None) -> 
     module = await subject_of(exchange, module_at)
     release = Target("golang", module.project, version)
     # The go command asks for each start of a package's path, and fails on a refusal of any.
-    if not name.endswith((".zip", ".mod")) and await exchange.is_restricted(module):
-        if await is_folder(exchange, module, version):
-            raise Problem(404, f"{module.project} is a folder of another module")
+    is_closed = not name.endswith((".zip", ".mod")) and await exchange.is_restricted(module)
+    if is_closed and await is_folder(exchange, module, version):
+        raise Problem(404, f"{module.project} is a folder of another module")
     if first := folders_among(own.first.split(",")):
         await _leave_to_folders(exchange, first, release, name)
     is_direct = _covers(f"{stated.direct},{own.direct}", module)
