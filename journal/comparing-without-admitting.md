@@ -33,9 +33,19 @@ Holding every file would refuse valid work: `--upstream-names 'pypi:torch=nvidia
 
 A background look would leave some seconds in which `keel fetch` still delivers the file. So after a change of those settings, intake scans the catalog and saves the holds before it serves, and `keel up` waits for that. A hash of the settings in the catalog spares other starts the scan.
 
-## What is left
+## A condition for each file
 
-`keel install` and `keel fetch` ask the catalog by name, and so admit upstream's file even if the lockfile's hash then rejects it. So does a Go module whose hash is in `go.sum`. Naming the owner holds that file. Its name never gets other bytes, so the team then needs a new version.
+Installs and checks went on asking by name, and so admitted a stranger's file that the locked hash or the installed files then rejected. Now each target of a request may have a condition, which intake tests on its download.
+
+| Who asks | The condition |
+|---|---|
+| An install or a check of a lockfile | One of the locked hashes. If upstream states one for any file of the release, that is the locked release, and a build may need its other files |
+| A comparison with an installed package | The starts of its files' hashes, less those that installers rewrite |
+| A check that only needs the SHA-256 of what is installed | None that can be met. The digest is listed, and the comparison admits the file afterwards |
+
+A query for the hashes inside upstream's file was the other way. It would have failed against an intake node of 0.6.0, which merely drops a condition.
+
+Yarn 4's checksums, `go.sum` and entries without a hash give no condition. A Go module's name is a domain, which a stranger cannot simply register upstream.
 
 ## Cost
 

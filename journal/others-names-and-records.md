@@ -32,7 +32,7 @@ and asking each named upstream about every name in a feed would be 220,000 reque
 Up to 100 were forgiven, so that one bad row could not stop a new cluster. But a record whose address
 fails may name what is being asked for. Such records are now sought in `all.zip`, at once and then every ten
 minutes, and one that still fails keeps a first reading from counting. Only rows that the feed itself does not find,
-or has in an older form, are forgiven. The price: one garbled record stops a new cluster's admissions, and the error names it.
+or has in an older form, are forgiven. The price was that one garbled record stopped a new cluster's admissions, [until those were told apart](bugs/intake-garbled-advisory-stops-admissions.md).
 
 At first every reading waited for that download, and so did all other records. Now only the first one does. Later it runs
 beside the readings, and the next one takes its result. A time limit instead would never let a large archive arrive.

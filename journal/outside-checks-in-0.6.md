@@ -28,7 +28,7 @@ All 761 checks ran, in two parts, six to eight at a time on eight cores of a bus
 |---|---|---|
 | maven-jitpack-snapshot-not-found | A change for speed [brought the bug back](bugs/maven-jitpack-snapshot-not-found.md) | Fixed, and it passes |
 | load-slow-link-refuses-valid-installs, load-paused-agent-hangs-install | [An upgraded pip](unknown-origin.md#comparing-files) refused the install | Fixed, and both pass |
-| stop-feed-misses-public-namesake | The check [admits the file that it compares](open/check-admits-what-it-compares.md) | **Open.** A copy that waits for the feed first passes |
+| stop-feed-misses-public-namesake | The check [admits the file that it compares](bugs/check-admits-what-it-compares.md) | **Open.** A copy that waits for the feed first passes |
 | run-documented-refusals | [Open](open/run-documented-refusals.md), as before | |
 | Seven of the nine above | As above | |
 | intake-cut-off-mirror-sends-uv-elsewhere, outage-saved-publish-called-missing, promise-agent-calls-saved-project-unlisted | Their controls install with no signer or replica in reach | Copies pass with `trust-clock = true` |

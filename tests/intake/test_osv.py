@@ -180,9 +180,26 @@ def test_every_way_to_name_a_package_reads_the_same(affected):
     assert read.claims == (osv.Claim("npm", "@my/lib", ("1.0.0",), ()),) and not read.flaw
 
 
-@pytest.mark.parametrize("purl", ["pkg:oci/app@v1", "pkg:docker/acme/app", "pkg:generic/tool@1"])
-def test_a_record_about_what_no_advisory_holds_is_a_flaw(purl):
-    assert purl in read_affected({"package": {"purl": purl}}).flaw
+@pytest.mark.parametrize(
+    ("purl", "repository", "version"),
+    [
+        ("pkg:docker/app@v1", "docker.io/library/app", "v1"),
+        ("pkg:docker/acme/app@v1?repository_url=gcr.io", "gcr.io/acme/app", "v1"),
+        ("pkg:docker/ghcr.io/acme/app@v1", "ghcr.io/acme/app", "v1"),
+        ("pkg:oci/app?repository_url=ghcr.io/acme/app&tag=v1", "ghcr.io/acme/app", "v1"),
+        (f"pkg:oci/acme/app@sha256%3A{'0' * 64}", "acme/app", f"sha256:{'0' * 64}"),
+    ],
+)
+def test_a_record_names_an_image_by_its_package_url(purl, repository, version):
+    read = read_affected({"package": {"purl": purl}})
+    assert read.claims == (osv.Claim("oci", repository, (version,), ()),) and not read.flaw
+
+
+def test_a_record_about_what_no_advisory_holds_is_a_flaw():
+    bounded = [{"type": "SEMVER", "events": [{"introduced": "1.0"}, {"fixed": "1.1"}]}]
+    read = read_affected({"package": {"purl": "pkg:docker/app"}, "ranges": bounded})
+    assert "no order" in read.flaw and not read.claims[0].ranges
+    assert (purl := "pkg:generic/tool@1") in read_affected({"package": {"purl": purl}}).flaw
     assert not read_affected({"package": {"purl": "pkg:gem/lib@1"}}).flaw
 
 

@@ -213,3 +213,22 @@ def test_records_hold_while_an_archive_is_on_its_way_for_another(make_site):
     finally:
         go.set()
     site.becomes("pkg:npm/archived@1.0.0", "held")
+
+
+@pytest.mark.parametrize(
+    "damage", [(b'"summary"', b"summary"), (b'"affected": [', b'"affected": 1, "a": [')]
+)
+def test_a_garbled_record_keeps_out_only_what_it_names(make_site, damage):
+    site, rows = make_site(feed="/osv/modified_id.csv"), []
+    for name in ("held", "Doubted_One"):
+        site.upstream.add_python(name)
+        record = json.dumps(advisory(f"MAL-{name}", "PyPI", name, ["1.0"])).encode()
+        site.upstream.files[f"/osv/MAL-{name}.json"] = record
+        rows.append(f"2025-01-01T00:00:00Z,MAL-{name}")
+    site.upstream.files[path := "/osv/MAL-Doubted_One.json"] = record.replace(*damage)
+    site.upstream.files["/osv/modified_id.csv"] = "\n".join(rows).encode()
+    site.upstream.add_python("sound")
+    site.becomes("pkg:pypi/sound@1.0", "allowed")
+    assert "cannot be read" in site.fetch("pkg:pypi/doubted-one@1.0", code=6).json["reason"]
+    site.upstream.files[path] = record
+    site.becomes("pkg:pypi/doubted-one@1.0", "held")

@@ -2,8 +2,16 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Container, Iterable, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import (
+    AsyncGenerator,
+    Awaitable,
+    Callable,
+    Container,
+    Iterable,
+    Iterator,
+    Sequence,
+)
+from contextlib import aclosing, contextmanager, suppress
 from contextvars import ContextVar
 from itertools import islice
 
@@ -45,6 +53,7 @@ from keelmirror.wire.wants import (
     UNFINISHED,
     WANT,
     Brought,
+    Condition,
     Miss,
     Want,
     subject_of,
@@ -70,6 +79,38 @@ REVALIDATED_AT_ONCE = 150  # intake looks at only so many for clients that wait
 MAY_ADMIT = ContextVar[Callable[[Sequence[Target]], Awaitable[set[Target]]] | None](
     "may_admit", default=None
 )
+Conditions = Callable[[Target], Condition | None]
+CONDITIONS = ContextVar[Conditions]("conditions", default=lambda _: None)
+WANT_BYTES = 900 << 10  # below a node's limit for a request
+
+
+@contextmanager
+def admitting_only(conditions: Conditions) -> Iterator[None]:
+    """Within it, and in the tasks that start there, a file must meet its condition to be admitted.
+
+    One that does not is refused as unlisted, with OTHER_BYTES as the reason.
+    """
+    token = CONDITIONS.set(conditions)
+    try:
+        yield
+    finally:
+        CONDITIONS.reset(token)
+
+
+def _batches(lookup: Lookup, wanted: list[int]) -> Iterator[list[int]]:
+    batch, size = list[int](), 0
+    for at in wanted:
+        own = len(encode((str(target := lookup.targets[at]), at, _condition(target))))
+        if batch and (len(batch) == MAX_BATCH or size + own > WANT_BYTES):
+            yield batch
+            batch, size = [], 0
+        batch.append(at)
+        size += own
+    yield from filter(None, [batch])
+
+
+def _condition(target: Target) -> Condition | None:
+    return CONDITIONS.get()(target) if target.version else None
 
 
 def _why(miss: Miss) -> str:
@@ -297,11 +338,11 @@ class Upstream:
             return
         timeout, deadline = lookup.patience.timeout, lookup.patience.deadline()
         patience = min(timeout, OPTIONAL_SECONDS) if optional else timeout
-        for at in range(0, len(wanted), MAX_BATCH):
-            await self._bring(lookup, wanted[at : at + MAX_BATCH], patience, even_held, only_if)
+        for batch in _batches(lookup, wanted):
+            await self._bring(lookup, batch, patience, even_held, only_if)
         absent = (at for at, no in lookup.misses.items() if MAYBE_ELSEWHERE in no.next_step)
         if public := [at for at in absent if lookup.targets[at].whole in self._at_default]:
-            for at in (public := public[:MAX_BATCH]):
+            for at in (public := next(_batches(lookup, public))):
                 del lookup.misses[at]
             await self._bring(lookup, public, patience, even_held, only_if, source=AT_DEFAULT)
         if any(no.cause is Cause.UNAVAILABLE for no in lookup.misses.values()):
@@ -355,7 +396,9 @@ class Upstream:
         source: str = "",
     ) -> None:
         lacking, misses, troubles = asked, {}, ["no answer in time"]
-        want = Want([str(lookup.targets[at]) for at in asked], source, self._version(), only_if)
+        targets = [lookup.targets[at] for at in asked]
+        conditions = {at: it for at, it in enumerate(map(_condition, targets)) if it}
+        want = Want([*map(str, targets)], source, self._version(), only_if, conditions)
         asked_at, mirrors, opinions = self._link.trusted.head, in_order(self._link.mirrors), 0
         async with aclosing(self._answers(want, patience, troubles, mirrors)) as answers:
             async for answer in answers:

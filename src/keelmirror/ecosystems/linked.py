@@ -83,7 +83,8 @@ def is_stopped_unread(manifest: Target, leaves: Sequence[Leaf]) -> bool:
     """By its own name or bytes. It may be an index, whose platforms are to be stopped with it."""
     is_listed = any(type(it) is Entry and manifest.names(it) for it in leaves)
     own = [it for it in leaves if type(it) is not Project]
-    return not is_listed and manifest.ruling(own).stopped
+    is_advised = any(it.versions for it in manifest.holds(leaves))  # and not its whole repository
+    return not is_listed and (is_advised or manifest.ruling(own).stopped)
 
 
 def manifests_with_config(leaves: Iterable[Leaf]) -> list[Target]:

@@ -10,13 +10,16 @@ from pathlib import Path
 from typing import IO
 
 from keelmirror.client.client import Client
+from keelmirror.client.upstream import admitting_only
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refused
+from keelmirror.install.conditions import of_files
 from keelmirror.toolchains import file_hashes
 from keelmirror.toolchains.pypi.scan.installed_files import ENTRY_POINTS
-from keelmirror.toolchains.scan.installed_files import InstalledPackage, hash_of_bytes
-from keelmirror.verify.leaves import Entry
+from keelmirror.toolchains.scan.installed_files import Files, InstalledPackage, hash_of_bytes
+from keelmirror.verify.leaves import Entry, State
 from keelmirror.verify.verdict import is_stopped
+from keelmirror.wire.wants import Condition
 
 _WHEELS_END = 4 << 20  # bytes, in which its RECORD lies as a rule
 
@@ -45,13 +48,35 @@ async def is_installed_from(
         return False
     if not own:
         return not all(map(is_stopped, files))
-    sources = {name: it for name, it in own.items() if name != ENTRY_POINTS}
+    sources = _sources(own)
 
     def matches(entry: Entry, hashes: Mapping[str, str]) -> bool:
         is_sdist = entry.ecosystem == "pypi" and not entry.filename.endswith(".whl")
         return package.is_among(hashes, sources if is_sdist else own)
 
-    return await _any_matches(client, files, matches)
+    with admitting_only(lambda _: of_files(sources, may_add=package.may_add)):
+        return await _any_matches(client, files, matches)
+
+
+async def prefetch_origins(
+    client: Client, likely: Iterable[tuple[InstalledPackage, Entry]]
+) -> None:
+    """Those files that packages were probably installed from, in one batch."""
+    conditions = dict[Target, Condition | None]()
+    for package, entry in (it for it in likely if not is_stopped(it[1])):
+        if entry.state is not State.SEEN:
+            conditions[Target.of(entry)] = None
+            continue
+        with suppress(*file_hashes.ERRORS):
+            if own := _sources(await asyncio.to_thread(package.read)):
+                conditions[Target.of(entry)] = of_files(own, may_add=package.may_add)
+    if conditions:
+        with admitting_only(conditions.get):
+            await client.prefetch([*conditions], large=False)
+
+
+def _sources(files: Files) -> Files:
+    return {name: it for name, it in files.items() if name != ENTRY_POINTS}
 
 
 async def is_repacked_from(client: Client, archive: Path, files: Iterable[Entry]) -> bool:

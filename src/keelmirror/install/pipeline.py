@@ -17,6 +17,7 @@ from keelmirror.client.upstream import REVALIDATED_AT_ONCE
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError
+from keelmirror.install.conditions import as_locked
 from keelmirror.install.known_stops import known_stops
 from keelmirror.install.leftovers import HasLeftovers, RequireClear, finding_leftovers
 from keelmirror.install.locks import Busy, TreeLocks
@@ -231,7 +232,8 @@ async def _attempt(
             if show:
                 stack.callback(asyncio.create_task(_keep_showing(show, trees, stager)).cancel)
             try:
-                check = await client.deliver(stager.targets, stager, begun)
+                with as_locked((it.target, it.hashes) for tree in trees for it in tree.archives):
+                    check = await client.deliver(stager.targets, stager, begun)
             except Refused as refused:
                 store.to_erase += await _stopped_in(store, client, refused, stager.entries)
                 if not (absent := _absent_optionals(refused, trees) - request.absent):

@@ -18,6 +18,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import IndexPage, Remote
 from keelmirror.intake.addressed import AddressedRegistry
 from keelmirror.intake.advisories import Adviser
+from keelmirror.intake.conditions import is_stated
 from keelmirror.intake.copies import Copies, Undecided
 from keelmirror.intake.examining import WrongBytes
 from keelmirror.intake.foreign_files import ForeignFiles
@@ -46,6 +47,7 @@ from keelmirror.wire.wants import (
     NO_NAME_LIST,
     OTHER_BYTES,
     UNDECIDED,
+    Condition,
 )
 from keelmirror.wire.writes import Adopt, AnyOp, Describe, Take
 
@@ -57,10 +59,10 @@ ADMITTED = Counter("keel_intake_admitted_files", "Files admitted from upstream")
 
 
 class Request(NamedTuple):
-    """What the targets of one Want share."""
+    """What a Want says of one of its targets."""
 
     source: str
-    only_if: bytes
+    only_if: Condition | None
     unrefreshed: set[Target]  # gains the listed projects at which this node could not look
 
 
@@ -79,7 +81,7 @@ class Admitter:
         refreshers: Mapping[str, Refresher],
         foreign: ForeignFiles,
         saver: Saver,
-        screened: Callable[[], Awaitable[None]],
+        screened: Callable[..., Awaitable[None]],
         adviser: Adviser,
         stated: StatedHashes,
     ) -> None:
@@ -220,7 +222,7 @@ class Admitter:
         await self._reconciler.signed_catalog.beat_at(index)
         return index
 
-    async def _admit_or_hand_back(self, target: Target, only_if: bytes) -> int:
+    async def _admit_or_hand_back(self, target: Target, only_if: Condition | None) -> int:
         if self._lacks(target):
             await self._screened()  # which may bring the holds that are to spare it
         before = self._reconciler.project(target)
@@ -285,11 +287,13 @@ class Admitter:
             upstream.schedule.add(project, Tier.ADMITTED, now := time.monotonic())
             upstream.schedule.use(project, now)
 
-    async def _admit(self, target: Target, only_if: bytes, heirs: tuple[Target, ...] = ()) -> int:
+    async def _admit(
+        self, target: Target, only_if: Condition | None, heirs: tuple[Target, ...] = ()
+    ) -> int:
         reconciler, project = self._reconciler, target.whole
         if not _has_work(target, reconciler.known(target)):
             return 0
-        await self._screened()
+        await self._screened(target.project)
         registry, (files, *_) = await self._release(target)
         named = [each for each in files if target.filename in (None, each.filename)]
         # A copy that was deleted has served its minimum age, whatever upstream says of it now.
@@ -317,10 +321,15 @@ class Admitter:
         if wanted and isinstance(registry, AddressedRegistry) and reconciler.policy.deny_licenses:
             await self._admit_license(registry, target.release, files, wanted, heirs)
         notices = [op for op in ops if type(op) is Describe]
+        if only_if and any(is_stated(only_if, it) for it in files):
+            only_if = None  # it is the release that was locked, of which a build may need any file
+        taking = [
+            asyncio.ensure_future(self._file(registry, it, notices, only_if)) for it in wanted
+        ]
         try:
-            indexes = await asyncio.gather(
-                *(self._file(registry, each, notices, only_if) for each in wanted)
-            )
+            if only_if:  # so that the digests of all are known
+                await asyncio.gather(*taking, return_exceptions=True)
+            indexes = await asyncio.gather(*taking)
         except Exception:
             self._forget(project)  # the page may be out of date
             raise
@@ -345,12 +354,12 @@ class Admitter:
             if parent and parent not in heirs and len(heirs) < MAX_PARENTS:
                 is_reserved = self._reconciler.is_reserved(parent)
                 if not (is_reserved or self._registries.is_private(parent)):
-                    await self._admit(parent, b"", heirs)
+                    await self._admit(parent, None, heirs)
         if not self._reconciler.is_stopped(pom.seen):
-            await self._file(registry, pom, [], b"")
+            await self._file(registry, pom, [], None)
 
     async def _file(
-        self, registry: Registry, remote: Remote, more: list[Describe], only_if: bytes
+        self, registry: Registry, remote: Remote, more: list[Describe], only_if: Condition | None
     ) -> int:
         file = Target.of(remote.seen)
         return await self._files.run(
@@ -360,7 +369,7 @@ class Admitter:
         )
 
     async def _take(
-        self, registry: Registry, remote: Remote, more: list[AnyOp], only_if: bytes
+        self, registry: Registry, remote: Remote, more: list[AnyOp], only_if: Condition | None
     ) -> int:
         reconciler, seen = self._reconciler, remote.seen
         try:
@@ -368,17 +377,19 @@ class Admitter:
             async with turn, registry.file(remote) as found:
                 (entry, attachments), path = found
                 await self._stated.meet(entry)
+                listed = [Take(remote.hashed(entry), registry.source)]
+                manifest = {Blob.of(remote.manifest): remote.manifest}
                 if reconciler.is_stopped(entry):  # by its bytes, or while they were on their way
-                    listed = remote.hashed(entry)
-                    manifest = {Blob.of(remote.manifest): remote.manifest}
-                    return await self._saver.save([Take(listed, registry.source)], manifest)
+                    return await self._saver.save(listed, manifest)
                 old = reconciler.known(Target.of(seen)).entries.get(entry.filename)
                 if old and old.deletion and old.digest != entry.digest:
                     reconciler.note_changed(remote, old)
                     if back := unpruning(old, registry.source):
                         return await self._saver.save(back)
                     raise Absent("its copy was deleted, and upstream has changed its bytes since")
-                if only_if not in (b"", entry.digest):
+                if only_if and not await registry.meets(only_if, remote, path):
+                    if not (old and old.digest):  # which a check needs
+                        await self._applied(self._saver.save(listed, manifest))
                     raise Absent(OTHER_BYTES)
                 if (leaf := reconciler.project(Target.of(seen))) and leaf.source:
                     await self._adviser.require_own(leaf, remote, entry.digest)

@@ -12,8 +12,10 @@ from prometheus_client import Counter
 from keelmirror.authority.replication.alarm import repaired_at
 from keelmirror.authority.rules.joining import is_outdated, joined, undated
 from keelmirror.authority.rules.upstream import advised, holds_of
+from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Rejected
+from keelmirror.intake.advised_images import AdvisedImages
 from keelmirror.intake.assessments import changes
 from keelmirror.intake.feed_ids import FeedIds
 from keelmirror.intake.index import CatalogIndex
@@ -86,6 +88,7 @@ class Adviser:
             url: {} for url in reconciler.config.feeds
         }
         self._tags = {url: int(setting_name(url)[:8], 16) for url in self._records}
+        self._images = AdvisedImages()
         self._unheard = set(self._records)
         self._ids = {url: FeedIds(reconciler.memory.folder, url) for url in self._records}
         self._pending: set[str] = set()  # ids that the catalog may not agree with
@@ -173,6 +176,17 @@ class Adviser:
         async with self._acting:
             await self._save_decisions()
             return self._saved
+
+    async def follow_image(self, target: Target, version: str = "") -> None:
+        """Returns once the catalog holds what advisories name of a repository: when one of its
+        indexes has been read, or before a tag is given a `version`.
+        """
+        if ids := self._images.ids.get(target.whole):
+            if version:
+                self._images.meet(target, version)
+            async with self._acting:
+                self._pending |= ids
+                await self._save_pending()
 
     def now(self) -> float:
         """By the newest beat, which a majority dated, and not by this node's clock."""
@@ -317,6 +331,8 @@ class Adviser:
                 self._unbounded[name] = advisory.unbounded
             if withdrawn:
                 continue
+            claimed = (Target(it.ecosystem, it.project) for it in advisory.claims)
+            self._images.note(name, filter(is_linked, claimed))
             if advisory.withdrawn:
                 self._withdrawals[feed, name] = advisory.withdrawn
             if advisory.flaw:
@@ -373,7 +389,9 @@ class Adviser:
             if self._reconciler.is_reserved(project):
                 op = replace(op, reserved=True)
             old = holds_of(leaf, name)
-            if leaf.source and not any(it.located for it in records):
+            if is_linked(project):
+                op = self._images.by_digests(self._catalog.view(), op, old)
+            elif leaf.source and not any(it.located for it in records):
                 op = self._namesakes.marked(op, leaf, old)
             op = self._bounded(op, project)
             if not is_stale and advised(leaf, op) == leaf:

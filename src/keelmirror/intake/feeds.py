@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext, suppress
@@ -43,6 +44,14 @@ _REFUSALS = Absent, Blocked, Declined, Unauthorized
 T = TypeVar("T")
 
 
+class _Garbled(Absent):
+    """The feed has sent the record itself, and it cannot be read. Asking again would not help."""
+
+    def __init__(self, body: bytes) -> None:
+        super().__init__("it is garbled")
+        self.text = _folded(body.decode(errors="replace").replace("\\/", "/"))
+
+
 @dataclass
 class _Progress:
     """How far a feed has been read. Times are nanoseconds since 1970."""
@@ -78,6 +87,7 @@ class Feed:
         self._turns, self._arrived = Turns(AT_ONCE, TURN_SECONDS), asyncio.Event()
         self._backlog = asyncio.Semaphore(2 * AT_ONCE)
         self._signs_index_alone = False  # another file has come without the index's query
+        self._garbled: dict[str, str] = {}  # by row
         self._asked_for: dict[str, int] = {}  # the time in each request's row
 
     @property
@@ -98,6 +108,11 @@ class Feed:
     def unread(self) -> set[str]:
         """The ids of which it may say something that has not been read."""
         return {*map(_id, self._next.waiting), *self._next.damaged}
+
+    def garbled_record_on(self, project: str) -> str:
+        """The id of one that cannot be read, and has a project's name in it."""
+        name = f'"{_folded(project)}"'
+        return next((_id(path) for path, text in self._garbled.items() if name in text), "")
 
     async def rest(self, seconds: float) -> None:
         """It ends early for a record that has come too late for the last reading."""
@@ -252,7 +267,7 @@ class Feed:
         answer: FeedBatch | Absent
         try:
             async with nullcontext() if is_prompt else self._backlog, self._turns.take(path):
-                answer = osv.read_json((await self._beside(name, page)).body)
+                answer = _record_or_garbled(_id(path), (await self._beside(name, page)).body)
         except Absent as error:
             answer = error
         except (Trouble, *MALFORMED):
@@ -317,6 +332,8 @@ class Feed:
         for path, answer in answers.items():
             if isinstance(answer, Absent):
                 denied.add(path)
+                if isinstance(answer, _Garbled):
+                    self._garbled[path] = answer.text
             elif answer and path in rows:
                 note(_id(path), answer)
 
@@ -338,6 +355,7 @@ class Feed:
             path for path in unread if _id(path) not in dates and not (archived and path in denied)
         )
         progress.waiting = waiting = {path: at for path, at in rows.items() if is_behind(path)}
+        self._garbled = {it: text for it, text in self._garbled.items() if it in waiting}
         progress.tried = progress.tried.union(answers).intersection(waiting)
         if len(waiting) < len(rows):
             progress.caught_up = progress.caught_up | {
@@ -353,6 +371,22 @@ class Feed:
             for it in found.values()
         ]
         return self._not_superseded(FeedBatch(usable, dates, 0)) if usable else []
+
+
+def _record_or_garbled(name: str, body: bytes) -> FeedBatch | _Garbled:
+    """Another page, such as a proxy's, is no record at all. Raises one of MALFORMED."""
+    try:
+        batch = osv.read_json(body)
+    except MALFORMED:
+        if body.lstrip().startswith(b"{"):
+            return _Garbled(body)
+        raise
+    return _Garbled(body) if name in batch.damaged else batch
+
+
+def _folded(text: str) -> str:
+    """So that a name is found in any spelling, and at the end of a package URL."""
+    return re.sub(r"[-_.:/]+", "-", re.sub(r'"pkg:\w+/([^"@]+)[^"]*', r'"\1', text.lower()))
 
 
 def _require_records(batch: FeedBatch | None) -> FeedBatch:

@@ -30,6 +30,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Rejected, UsageError
 from keelmirror.intake.admission import ADMITTED
 from keelmirror.intake.admitted_bytes import download
+from keelmirror.intake.advisories import Adviser
 from keelmirror.intake.image_ages import ImageAges
 from keelmirror.intake.image_registry import ImageRegistry
 from keelmirror.intake.moved_tags import MovedTags
@@ -69,7 +70,9 @@ class ImageAdmitter:
         saver: Saver,
         caller: Caller,
         spool: Path,
+        adviser: Adviser,
     ) -> None:
+        self._adviser = adviser
         self._reconciler, self._saver, self._spool = reconciler, saver, spool
         self._registries = {it.source: it for it in registries}
         self._names = upstream_names(reconciler.config)
@@ -156,6 +159,7 @@ class ImageAdmitter:
         if new == old:
             return 0
         if new:
+            await self._adviser.follow_image(tag, version_of(digest))
             await self._admit(tag, digest, MANIFEST)
             if old and self._is_kept_out_by_repository(new, digest):
                 return 0
@@ -392,6 +396,7 @@ class ImageAdmitter:
                 await self._reconciler.signed_catalog.beat_at(index)
             seen.update(level := sorted({*below} - seen))
             del ops[:], below[:]
+        await self._adviser.follow_image(project)
         return index
 
     async def answer(self, kind: str, subjects: list[Target]) -> bytes | None:

@@ -71,6 +71,7 @@ from keelmirror.wire.wants import (
     REVIEW,
     WANT,
     Brought,
+    Condition,
     Miss,
     Permit,
     Review,
@@ -136,9 +137,6 @@ class Intake:
         self._registries = Registries(self._reconciler, registries, self._saver)
         self._index = CatalogIndex(self._reconciler, self._registries)
         self._notary = Notary(catalog_writer, [*registries, *image_registries], self._saver)
-        self._images = ImageAdmitter(
-            self._reconciler, image_registries, self._saver, self._caller, spool
-        )
         self._foreign = ForeignFiles(self._reconciler, self._registries, self._saver)
         self._refreshers = {
             it.registry.name: Refresher(
@@ -148,6 +146,9 @@ class Intake:
         }
         self._adviser = Adviser(
             self._reconciler, self._index, self._registries, self._saver, self._latest_index
+        )
+        self._images = ImageAdmitter(
+            self._reconciler, image_registries, self._saver, self._caller, spool, self._adviser
         )
         feeds = [Feed(url, self._web, self._workers, spool) for url in dict.fromkeys(config.feeds)]
         self._poller = FeedPoller(feeds, self._adviser, self._reconciler, self._saver, self._period)
@@ -341,7 +342,9 @@ class Intake:
         if len(self._admitter.wants) + len(self._images) + len(texts) > MAX_WANTS:
             raise web.HTTPTooManyRequests(text="intake is busy", headers={"Retry-After": "1"})
         misses: list[Miss] = []
-        asked = Request(want.source, want.only_if, set())
+        asked = Request(
+            want.source, Condition.locked([("sha256", want.only_if)] * bool(want.only_if)), set()
+        )
         unfinished = {position: Activity() for position in range(len(texts))}
 
         async def bring(position: int, text: str) -> int:
@@ -353,7 +356,8 @@ class Intake:
                 elif text.startswith(IF_PUBLIC):
                     own = partial(self._admitter.bring_if_public, target.whole, asked)
                 else:
-                    own = partial(self._admitter.bring, target, asked)
+                    only_if = want.conditions.get(position, asked.only_if)
+                    own = partial(self._admitter.bring, target, asked._replace(only_if=only_if))
                 return await unfinished[position].run(own)
             except Exception as error:  # one strange file must not cost its batch
                 if not isinstance(error, KeelError | OSError):

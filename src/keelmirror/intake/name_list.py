@@ -12,6 +12,7 @@ from keelmirror.intake.registry import Registry
 from keelmirror.intake.work import Flights
 
 KEPT_SECONDS = 60.0
+NAMES_A_SECOND = 10_000  # so a short list is read again at once for a name that it lacked
 
 
 class NameList:
@@ -24,7 +25,8 @@ class NameList:
 
     async def has(self, project: str) -> bool | None:
         """None if it has no such list. Raises Trouble if it is down."""
-        if time.monotonic() >= self._until:
+        age = time.monotonic() - self._until
+        if age >= KEPT_SECONDS * (project in self._names):
             await self._reading.run(None, self._read)
         return project in self._names if self._names else None
 
@@ -32,7 +34,8 @@ class NameList:
         if (listed := await self._registry.names()) is None:
             await self._page(self._registry.protocol.WITNESS)
         self._names = await asyncio.to_thread(_normal, self._registry.ecosystem, listed or ())
-        self._until = time.monotonic() + KEPT_SECONDS
+        seconds = len(self._names) / NAMES_A_SECOND if listed is not None else KEPT_SECONDS
+        self._until = time.monotonic() + min(seconds, KEPT_SECONDS)
 
 
 def _normal(kind: str, names: Iterable[str]) -> frozenset[str]:

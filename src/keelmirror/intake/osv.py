@@ -14,11 +14,13 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from keelmirror.ecosystems import BY_OTHERS_NAME, WITH_INSTALLERS
+from keelmirror.ecosystems import BY_OTHERS_NAME, ECOSYSTEMS, WITH_INSTALLERS
 from keelmirror.ecosystems.base import Ecosystem
+from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.upstream import seconds_of
 from keelmirror.errors import KeelError
+from keelmirror.intake.advised_images import image_in
 from keelmirror.intake.severities import severity_of
 from keelmirror.verify.leaves import Hold, HoldSource, Packed, Range
 from keelmirror.verify.verdict import covers
@@ -41,7 +43,7 @@ _SUSPECT = re.compile(
 _MALFORMED = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 _BAD_ARCHIVE = zipfile.BadZipFile, gzip.BadGzipFile, zlib.error, EOFError, RuntimeError
 _STRING_OR_BRACKET = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[\[\]{}]')
-_NEVER_HELD = "oci", "docker", "generic"  # as types of package URLs
+_IMAGES = "oci", "docker"  # as types of package URLs
 _PURL = re.compile(r"pkg:/*([^/]+)/[^?#]+", re.IGNORECASE)  # without qualifiers
 _NUMBERS = re.compile(r"v?([0-9]{1,15})(?:\.([0-9]{1,15}))?(?:\.([0-9]{1,15}))?")
 _NO_BOUND = "a range has no bound"
@@ -303,9 +305,12 @@ def _advisory(record: _Record) -> Advisory:
             located |= ":" in (package.ecosystem or "")
             if target.version:
                 affected.versions = [target.version, *(affected.versions or ())]
-            _add_affected(WITH_INSTALLERS[target.ecosystem], affected, versions, ranges, flaws)
-        elif (purl := _PURL.match(str(package.purl).strip())) and purl[1].lower() in _NEVER_HELD:
-            flaws.append(f"no advisory holds an image or a plain file: revoke {purl[0][:300]}")
+            if is_linked(target) and any(map(_has_bounds, affected.ranges or ())):
+                flaws.append(f"tags have no order: revoke those of {target.whole} that it means")
+                affected.ranges = None
+            _add_affected(ECOSYSTEMS[target.ecosystem], affected, versions, ranges, flaws)
+        elif (purl := _PURL.match(str(package.purl).strip())) and purl[1].lower() == "generic":
+            flaws.append(f"no advisory holds a plain file: revoke {purl[0][:300]}")
     claims = tuple(Claim(*key, (*one,), (*other,)) for key, (one, other) in named.items())
     if not malware:
         projects = ", ".join(str(Target(*key)) for key in list(named)[:5])
@@ -333,6 +338,7 @@ def _rated(name: str, record: _Record) -> Advisory:
         except (*_MALFORMED, KeelError):
             partial = True
             continue
+        target = None if target and is_linked(target) else target  # the policy judges no images
         severity = target and (severity_of(affected.severity) or severity_of(record.severity, word))
         unrated |= bool(target and not severity)
         if target and severity:
@@ -354,6 +360,10 @@ def _rated(name: str, record: _Record) -> Advisory:
     return Advisory(name, partial=partial, assessments=(*found,), unrated=unrated, unbounded=bound)
 
 
+def _has_bounds(span: _Range) -> bool:
+    return span.events != [{"introduced": "0"}]
+
+
 def _is_marked_malicious(affected: msgspec.Raw) -> bool:
     """As RustSec does it, whose records have no CWE."""
     try:
@@ -373,6 +383,8 @@ def _target(package: _Package) -> Target | None:
     if name and (kind := BY_OTHERS_NAME.get(stated)):
         return Target(kind.name, kind.normalize(name))
     if purl := _PURL.match(str(package.purl).strip()):
+        if purl[1].lower() in _IMAGES:
+            return image_in(package.purl.strip())
         return parse_target(purl[0]) if purl[1].lower() in WITH_INSTALLERS else None
     if not stated or stated in BY_OTHERS_NAME:
         raise KeelError("it has no purl, and lacks an ecosystem or a name")
@@ -403,7 +415,7 @@ def _add_affected(
         try:
             kind.check_version(version := str(version).strip())
             versions[version] = None  # an old release may have just that name
-            if not kind.is_exact(version):
+            if not (kind.is_exact(version) or kind.by_digest):
                 flaws.append(f"{version[:80]!r} is not one version, and is held only as spelled")
         except KeelError as error:
             flaws.append(str(error))

@@ -70,8 +70,10 @@ class FeedPoller:
             for feed in self._awaited
         ]
 
-    async def screened(self) -> None:
-        """Return once admissions may go on. Raises Trouble if a feed has never been readable."""
+    async def screened(self, project: str = "") -> None:
+        """Return once admissions may go on. Raises Trouble if a feed has never been readable, or
+        has a record on this project that is not.
+        """
         while self._awaited:
             for feed, failure in self._awaited.items():
                 if failure:
@@ -79,6 +81,11 @@ class FeedPoller:
                     step = "if its address is wrong, give that to `keel up --remove-feed`"
                     raise Trouble(f"{first}: {failure}; {step}")
             await self._changed.wait()
+        for feed in self._feeds if project else ():
+            if record := feed.garbled_record_on(project):
+                raise Trouble(
+                    f"{record} of the feed {shown(feed.url)} names it, and cannot be read"
+                )
         await self._adviser.settle()
 
     async def adopt(self) -> None:

@@ -17,6 +17,7 @@ from keelmirror.ecosystems.upstream import (
     Remote,
     TemplatedUpstream,
 )
+from keelmirror.intake.conditions import meets
 from keelmirror.intake.examining import examine
 from keelmirror.intake.web import (
     Absent,
@@ -32,6 +33,7 @@ from keelmirror.intake.web import (
 )
 from keelmirror.intake.work import ProcessPool
 from keelmirror.verify.leaves import Blob
+from keelmirror.wire.wants import Condition
 from keelmirror.wire.writes import MAX_FILE_BYTES
 
 SMALL_PAGE_BYTES = 64 << 10
@@ -172,6 +174,10 @@ class Registry:
     async def file(self, remote: Remote) -> AsyncIterator[tuple[InspectedArchive, Path]]:
         async with self._download(remote) as (path, encoding):
             yield await self._workers.run(examine, remote, path, encoding), path
+
+    async def meets(self, condition: Condition, remote: Remote, path: Path) -> bool:
+        """`path` has its bytes."""
+        return await self._workers.run(meets, condition, path, remote.filename)
 
     async def digest(self, remote: Remote) -> bytes:
         """Its SHA-256, which takes a download if the registry states none."""

@@ -1,5 +1,6 @@
 """What is said to an intake node: by clients through a mirror, and by its operator."""
 
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import msgspec
@@ -25,11 +26,31 @@ UNFINISHED = f"{NOT_COMPARED}intake has not finished comparing them"  # as the c
 NEXT_STEP = "; next: "  # within any `why`
 MAYBE_ELSEWHERE = "check the name; if only"  # begins a next step that installers' users are shown
 NO_NAME_LIST = "upstream has no list of its names"  # the `why` of a miss, for IF_PUBLIC
-OTHER_BYTES = "upstream has other bytes under that name"  # the `why` of a miss, for `only_if`
+OTHER_BYTES = "upstream has other bytes under that name"  # the `why` of a miss, for a condition
 MIN_AGE = "minimum age"  # in the `why` of a miss, for a file that upstream has and this keeps out
+START_BYTES = 8  # of a hash in a condition, which only decides on an admission
 
 ANSWER_FRAMES = {WORKING: 0, OUTCOME: 4 << 20, frames.END: 0}
 Why = Annotated[str, msgspec.Meta(max_length=1000)]
+
+
+class Condition(Packed, frozen=True):
+    """What a file must be like to be admitted. An admission ties its name to that upstream."""
+
+    hashes: tuple[
+        tuple[str, bytes], ...
+    ] = ()  # hashlib's names, and starts of digests. One will do
+    # The starts of the SHA-256 of files that it has inside. One that comes with a path may be
+    # missing, if that path is.
+    members: tuple[tuple[bytes, str], ...] = ()
+
+    @staticmethod
+    def locked(hashes: Iterable[tuple[str, bytes]]) -> "Condition | None":
+        starts = sorted({(name, digest[:START_BYTES]) for name, digest in hashes})
+        return Condition(tuple(starts)) if starts else None
+
+
+ONLY_HASH = Condition((("none", b""),))  # which no file meets, so that only its digest is listed
 
 
 class Want(Packed, frozen=True):
@@ -39,6 +60,7 @@ class Want(Packed, frozen=True):
     source: str = ""  # the upstream at which an installer has asked for projects that are listed
     version: Count = 0  # of the catalog that lacks them. Intake judges by none that is older
     only_if: Annotated[bytes, msgspec.Meta(max_length=32)] = b""  # admit no other SHA-256
+    conditions: dict[int, Condition] = {}  # by position. A node of 0.6.0 passes over them
 
 
 class Permit(Packed, frozen=True):

@@ -13,6 +13,7 @@ from urllib.parse import unquote
 
 from keelmirror.agent.base.control import DEFAULT_PORT, asked_port
 from keelmirror.client.client import Client
+from keelmirror.client.upstream import admitting_only
 from keelmirror.config import placeholder_origins
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.linked import is_tag
@@ -22,11 +23,13 @@ from keelmirror.ecosystems.pypi.filenames import wheel_tags
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import integrity_hashes, is_contradicted, usable_hashes
 from keelmirror.errors import Cause, Refused
+from keelmirror.install.conditions import of_pins
 from keelmirror.toolchains import SUPPORT
 from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.toolchains.search import SearchResult
 from keelmirror.verify.leaves import Entry
 from keelmirror.verify.verdict import is_stopped
+from keelmirror.wire.wants import ONLY_HASH
 
 _UNFETCHED = "intake could not fetch {}"
 _TOO_YOUNG = "the minimum age keeps intake from fetching {}"
@@ -246,6 +249,11 @@ class LockedFiles:
         releases = list({it for pin, it in pins.items() if self._is_public(it.ecosystem, pin.urls)})
         refusals = await self._client.verdicts(releases) if releases else []
         asked = {releases[it.position] for it in refusals if it.cause is Cause.UNLISTED}
+        # pip notes no index, and may have been given one in a command or in another layer.
+        stated = {it.whole for pin, it in pins.items() if not pin.installed}
+        unstated = {it.whole for it in asked if it.ecosystem == "pypi"} - stated
+        private = await self._not_public(unstated)
+        asked = {it for it in asked if it.whole not in private}
         if not (wholes := list({it.whole for it in asked})):
             return {}
         listings = [await self._client.list_upstream(wholes, again=wholes)]
@@ -255,6 +263,12 @@ class LockedFiles:
         causes = {it: _UNFETCHED for each in listings for it in each.troubles}
         causes |= {it: _TOO_YOUNG for each in listings for it in each.too_young}
         return {it: cause for it in asked if (cause := causes.get(it) or causes.get(it.whole))}
+
+    async def _not_public(self, projects: set[Target]) -> set[Target]:
+        """Those that upstream's own list of names lacks, if it has one."""
+        without_list = await self._client.upstream.list_if_public([*projects]) if projects else []
+        listed = await self._entries(projects.difference(without_list))
+        return {it for it, files in listed.items() if not files}
 
     async def _entries(self, targets: Iterable[Target]) -> dict[Target, list[Entry]]:
         asked = list(set(targets))
@@ -297,9 +311,17 @@ class LockedFiles:
         }
 
     async def _fetch(self, pins: Mapping[Pin, Target]) -> set[Pin]:
-        """Has intake fetch the files whose SHA-256 the catalog lacks. Gives those still unknown."""
+        """Has intake fetch the files whose SHA-256 the catalog lacks. Gives those still unknown.
+
+        What is installed is only hashed here, and admitted if its files then prove the same.
+        """
         if unknown := await self._without_digest(pins):
-            await self._client.list_upstream(list(set(unknown.values())), again=())
+            conditions = {
+                release: of_pins([pin], release) or (ONLY_HASH if pin.installed else None)
+                for pin, release in unknown.items()
+            }
+            with admitting_only(conditions.get):
+                await self._client.list_upstream([*conditions], again=())
         return set(await self._without_digest(unknown))
 
     async def _without_digest(self, pins: Mapping[Pin, Target]) -> dict[Pin, Target]:

@@ -8,7 +8,7 @@ same bytes.
 import asyncio
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -31,7 +31,7 @@ from keelmirror.agent.indexes.placeholders import is_at_placeholder
 from keelmirror.agent.indexes.running_installers import RunningInstallers
 from keelmirror.agent.indexes.stated_names import StatedNames
 from keelmirror.client.client import Client
-from keelmirror.client.upstream import REVALIDATE_SECONDS, REVALIDATED_AT_ONCE
+from keelmirror.client.upstream import REVALIDATE_SECONDS, REVALIDATED_AT_ONCE, admitting_only
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.listing import Listing
 from keelmirror.ecosystems.pins import Pin
@@ -43,6 +43,7 @@ from keelmirror.ecosystems.upstream import (
     plain_address,
 )
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
+from keelmirror.install.conditions import of_pins
 from keelmirror.toolchains.installers.installer import Plan, unsafe
 from keelmirror.toolchains.registry.problems import HostFailed
 from keelmirror.verify.leaves import Entry, Leaf, Project, State
@@ -467,6 +468,10 @@ class Indexes:
         )
         return _Answer(listing, self._copy_check(project, index, page.files, headers, step))
 
+    def as_locked(self) -> AbstractContextManager[None]:
+        """The calling installer would reject other bytes too, but only after their admission."""
+        return admitting_only(lambda it: of_pins(self._installers.pins(it.whole), it))
+
     async def check_unlisted(
         self, file: Target, url: str, headers: Headers, *, guessed: bool = False
     ) -> None:
@@ -525,6 +530,8 @@ class Indexes:
         algorithm, _, start = (entry.origin if entry else "").partition(":")
         beside = isinstance(protocol, AddressedUpstream) and protocol.CHECKSUM == algorithm != ""
         step = _how_to_add(file.whole, "URL")
+        # Then the address may be gone, as that of a registry that has been switched off.
+        is_checked = entry and file.release in self._installers.plan().checksummed
 
         async def is_source(to: str) -> bool:
             to = plain_address(to, "").removesuffix(f".{algorithm}")
@@ -541,12 +548,16 @@ class Indexes:
                 theirs = ours.hex() if stated else await probe.digest(url, "sha256")
         except Deferred:
             theirs = ours.hex()
-        except Unreachable as error:
+        except (Unreachable, HostFailed) as error:
+            if is_checked:
+                return
+            if isinstance(error, HostFailed):
+                raise
             self._pass_over_if_optional(address, file, error)
             why = f"{address} may be another file of that name, and {error}"
             raise unsafe(str(file), why, f"{_WHEN_DOWN}, or {step}") from None
         if theirs is None:
-            if await self._is_given_by_catalog(file, address, headers, protocol):
+            if is_checked or await self._is_given_by_catalog(file, address, headers, protocol):
                 return
             raise NotAtIndex(f"there is no file at {address}")
         if theirs and not entry:

@@ -9,10 +9,11 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from keelmirror.agent.base.addresses import address_of
 from keelmirror.client.client import Client
-from keelmirror.client.upstream import MAY_ADMIT
+from keelmirror.client.upstream import CONDITIONS, MAY_ADMIT
 from keelmirror.ecosystems import ECOSYSTEMS
 from keelmirror.ecosystems.pins import UNKNOWN_REGISTRY, Pin
 from keelmirror.ecosystems.targets import Target
+from keelmirror.install.conditions import of_pins
 
 _PUBLIC = {host for it in ECOSYSTEMS.values() for host in (*it.public_hosts, *it.portal_hosts)}
 
@@ -25,6 +26,7 @@ def limit_admissions(
 ) -> None:
     """For the rest of this task. `sources` is called only once a file has to be admitted."""
     locked: dict[Target, list[str]] = {}
+    by_project: dict[Target, list[Pin]] = {}
     named: list[Iterable[str]] = []
     reading = asyncio.Lock()
 
@@ -33,6 +35,8 @@ def limit_admissions(
             if not named:
                 named.append([*await sources()])
                 for pin in pins:
+                    if pin.release:
+                        by_project.setdefault(pin.release.whole, []).append(pin)
                     if pin.release and (urls := [it for it in pin.urls if it != UNKNOWN_REGISTRY]):
                         locked.setdefault(pin.release.whole, []).extend(urls)
         known = [*placeholders, *(it.url for it in await client.upstream.addresses())]
@@ -51,3 +55,4 @@ def limit_admissions(
         }
 
     MAY_ADMIT.set(among)
+    CONDITIONS.set(lambda it: of_pins(by_project.get(it.whole, ()), it))

@@ -190,7 +190,8 @@ class AgentExchange:
                             self.request.headers,
                             guessed=self.guessed,
                         )
-                    return await serve(self, service, file)
+                    with service.indexes.as_locked():
+                        return await serve(self, service, file)
             except Refused as error:
                 if error.cause is not Cause.UNLISTED:
                     raise

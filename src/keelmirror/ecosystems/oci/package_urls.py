@@ -19,10 +19,16 @@ def read_standard_url(text: str) -> Target | None:
     named = parse_target(start)
     if not (digest := digest_in(named.version)):
         raise KeelError("with qualifiers, an image's package URL needs @sha256:HEX")
-    place = qualifiers.get("repository_url", "").lower().rpartition("://")[2].strip("/")
-    if not f"/{place}".endswith(f"/{named.project}"):
-        place = f"{place}/{named.project}".lstrip("/")
+    project = repository_at(qualifiers.get("repository_url", ""), named.project)
+    return Target(OCI.name, project, named.version, digest=digest)
+
+
+def repository_at(url: str, name: str) -> str:
+    """A `repository_url` may end in the name, or be only the place that has it."""
+    place = url.lower().rpartition("://")[2].strip("/")
+    if not f"/{place}".endswith(f"/{name}"):
+        place = f"{place}/{name}".lstrip("/")
     host, _, path = place.partition("/")
     if host in _DOCKER_HUB:
         place = f"docker.io/{path if '/' in path else f'library/{path}'}"
-    return Target(OCI.name, OCI.normalize(place), named.version, digest=digest)
+    return OCI.normalize(place)

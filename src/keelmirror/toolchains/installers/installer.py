@@ -101,6 +101,7 @@ class Plan:
     # So their listings need not be brought up to date.
     settled: bool = False
     hashed: Collection[Target] = ()  # files whose hashes it compares itself, though no pin has them
+    checksummed: Collection[Target] = ()  # releases of which it checks the contents, as Yarn does
     optional: Sequence[str] = ()  # the indexes that its user has told it to pass over if they fail
     wants: list[tuple[str, str]] = field(default_factory=list)  # names and ranges, unlocked
     # Puts prefetched files into its cache, so that it need not ask for them.

@@ -142,6 +142,7 @@ class JsInstaller(Installer):
             if path := next(filter(Path.is_file, paths), None):
                 holding, lock = holdings.locked(path, path.name)
                 plan.locked.append(holding)
+                plan.checksummed = lock.checksummed
                 plan.settled = "--frozen-lockfile" in call.arguments
                 if verb in self.fetching:
                     plan.prefetch = [*lock.downloads, *{it.whole for it in lock.unresolved}]

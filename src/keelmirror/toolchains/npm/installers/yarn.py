@@ -156,6 +156,8 @@ class Yarn(JsInstaller, NeedsProxy):
         if self.installs(call):
             plan.env |= _preloading("kept_tunnels.cjs", call.env)
             plan.env["KEEL_YARN_HANDS_OVER"] = setting("YARN_YARN_PATH", "yarnPath") or None
+        if setting("YARN_CHECKSUM_BEHAVIOR", "checksumBehavior") not in ("", "throw"):
+            plan.checksummed = ()
         if setting("YARN_NM_MODE", "nmMode") == "hardlinks-global":
             plan.env["YARN_NM_MODE"] = "hardlinks-local"  # or an edit would reach other projects
         with suppress(*READ_ERRORS):

@@ -87,6 +87,7 @@ class Lock(NamedTuple):
     unsure: frozenset[str]  # those of them that may as well be protocols
     skipped: tuple[str, ...]  # what it installs that no registry has
     bundled: frozenset[Target]  # the releases that come only inside other packages
+    checksummed: frozenset[Target]  # those with an address, whose contents a newer Yarn checks
 
 
 class PinCollector:
@@ -104,6 +105,7 @@ class PinCollector:
         self.prefixes: dict[Target, str] = {}
         self.unsure: set[str] = set()
         self.skipped: list[str] = []
+        self.checksummed: set[Target] = set()
 
     def add(
         self,
@@ -163,6 +165,7 @@ class PinCollector:
             frozenset(self.unsure),
             tuple(dict.fromkeys(self.skipped)),
             frozenset(self._bundled.difference(self._downloads)),
+            frozenset(self.checksummed),
         )
 
 
@@ -308,6 +311,8 @@ def read_yarn_lock(found: PinCollector, text: str) -> None:
             conditions = re.findall(r"\b(os|cpu)=(\w+)", str(fields.get("conditions")))
             needs = ([v for k, v in conditions if k == kind] for kind in ("os", "cpu"))
             add_locator(found, name, reference, version, suits_this_machine(*needs))
+            if fields.get("checksum") and "__archiveUrl=" in reference:
+                found.checksummed.add(Target("npm", name, semver.clean(version) or version))
         else:
             name, reference = aliased(name, reference)
             source, _, checksum = (fields.get("resolved") or reference).partition("#")
