@@ -11,7 +11,7 @@ from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
 from tests.support.maven import GROUP, Repository
 from tests.support.operating import token
-from tests.support.packages import wheel
+from tests.support.packages import npm_tarball, wheel
 
 MAY_2019 = 1_557_000_000
 
@@ -79,3 +79,12 @@ def test_an_import_after_a_restore_leaves_deleted_files_alone(cluster, team, tmp
     said = cluster.keel("import", "--json", source).json
     assert (said["imported"], said["deleted"]) == (1, 1)
     cluster.keel("fetch", "pkg:pypi/web@1", "--to", tmp_path / "got", code=5)
+
+
+def test_importing_a_folder_leaves_latest_where_it_was_put(shared_cluster, tmp_path):
+    shared_cluster.keel("publish", npm_tarball(tmp_path, "tagged", "1.1.0"))
+    shared_cluster.keel("publish", "--tag=next", npm_tarball(tmp_path, "tagged", "2.0.0"))
+    npm_tarball(tmp_path, "tagged", "1.0.0")
+    shared_cluster.keel("import", tmp_path)
+    tags = RunningAgent(shared_cluster).get("/npm/tagged").json["dist-tags"]
+    assert tags == {"latest": "1.1.0", "next": "2.0.0"}

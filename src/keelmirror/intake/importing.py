@@ -37,7 +37,7 @@ from keelmirror.intake.web import Trouble, Web, shown
 from keelmirror.intake.work import MAX_WORKERS, Flights, ProcessPool
 from keelmirror.node.lanes import each
 from keelmirror.node.process import collect_by_the_clock
-from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Project, Release, State
+from keelmirror.verify.leaves import NOTICE_ENDED, Blob, Entry, Leaf, Project, Release, State
 from keelmirror.verify.verdict import is_restricted
 from keelmirror.wire.writes import ENTRY_FILES, AnyOp, Notice, Outcome, Publish, PublishBeside, Tag
 
@@ -247,7 +247,7 @@ class Importer:
                 # An upstream's file is for the authority to refuse: its name would stay public.
                 if same and (there[at][0].is_own or await self._is_internal(file.whole)):
                     return await self._keep(there[at][0], package.entry.published)
-                return await self._publish(package, content, place)
+                return await self._publish(package, content, place, _kept_latest(file, found[at]))
 
         read = await self._read(paths)
         await each(paths, lambda it: take(it, read[it]), len(paths))
@@ -402,6 +402,16 @@ class Importer:
             name: usable_hashes(integrity_hashes(it.integrity) | {"sha1": it.shasum})
             for name, it in read.items()
         }
+
+
+def _kept_latest(file: Target, leaves: Sequence[Leaf]) -> list[AnyOp]:
+    """A publish leaves `latest` implied, so an import's would erase the stated one."""
+    own = (it for it in leaves if type(it) is Project and file.concerns(it) and not it.upstream)
+    return [
+        Tag(it.ecosystem, it.project, "latest", it.tags["latest"])
+        for it in own
+        if "latest" in it.tags
+    ]
 
 
 def _dated(package: InspectedArchive, date: int) -> InspectedArchive:
