@@ -16,7 +16,7 @@ from keelmirror.intake.conditions import meets
 from keelmirror.toolchains.scan.installed_files import hash_of_bytes
 from tests.support.cluster import run
 from tests.support.packages import npm_tarball, wheel
-from tests.support.tools import js_path
+from tests.support.tools import VENV, js_path
 
 OURS = {"files": {"ours.txt": "ours"}}
 
@@ -48,14 +48,16 @@ def test_a_check_admits_only_what_is_installed(site, upstream, tmp_path, kind):
     site.keel("publish", own)
 
 
-@pytest.mark.parametrize("command", ["install", "npm", "pip"])
+@pytest.mark.parametrize("command", ["install", "npm", "pip", "uv"])
 def test_an_install_admits_only_what_is_locked(site, upstream, tmp_path, command):
     name, project = f"locked{command}", site.folder()
-    if command == "pip":
+    if command in ("pip", "uv"):
         upstream.add_python(name)
         digest = hashlib.sha256((own := wheel(tmp_path, name, **OURS)).read_bytes()).hexdigest()
         (project / "needs.txt").write_text(f"{name}==1.0 --hash=sha256:{digest}")
-        words = "run", "--", sys.executable, "-m", "pip", "install", "-t", "out", "-r", "needs.txt"
+        program = (sys.executable, "-m") if command == "pip" else (VENV / "bin/uv",)
+        python = ("--python", sys.executable) * (command == "uv")
+        words = "run", "--", *program, "pip", "install", *python, "--target=out", "-r", "needs.txt"
     else:
         upstream.add_npm(name)
         digest = hashlib.sha512((own := npm_tarball(tmp_path, name, **OURS)).read_bytes()).digest()

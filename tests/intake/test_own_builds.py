@@ -267,3 +267,20 @@ def test_a_name_with_nothing_but_copies_stays_given_back_after_a_restore(make_si
     site.fetch("pkg:pypi/lib@1.0")
     del site.upstream.pypi["lib"]["lib-1.0-py3-none-any.whl"]
     site.becomes("pkg:pypi/lib@1.0", "held")
+
+
+def test_a_maven_import_compares_its_files_with_upstreams(make_site, team, tmp_path):
+    central, ours = Repository(tmp_path / "served/m2"), Repository(tmp_path / "ours")
+    for name in ("lib", "tool"):
+        central.add(name, "1.0"), central.add(name, "2.0"), ours.add(name, "1.0-acme1")
+    ours.add("lib", "1.0")
+    (pom,) = (jar := ours.add("tool", "1.0", files={"Ours.class": ""})).parent.glob("*.pom")
+    pom.write_text(pom.read_text() + "<!-- ours -->")
+    for checksum in pom.parent.glob("*.pom.*"):
+        checksum.unlink()
+    serve(team, tmp_path / "served")
+    site = make_site(upstream=f"maven={team.url}/m2")
+    said = site.keel("import", "--json", "--beside-upstream", tmp_path / "ours").json
+    assert said["upstreams"] == 2
+    site.fetch(f"pkg:maven/{GROUP}/lib@1.0-acme1", f"pkg:maven/{GROUP}/lib@2.0")
+    assert site.fetch(f"pkg:maven/{GROUP}/tool@1.0").files[jar.name] == jar.read_bytes()

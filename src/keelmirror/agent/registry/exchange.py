@@ -267,7 +267,8 @@ class AgentExchange:
             if (caller := CALLER.get()) and (process := caller.process):
                 sources = partial(asyncio.to_thread, _sources_of, process, caller, self.ecosystem)
                 limit_admissions(self._service.client, sources, placeholder_origins(caller.env))
-            await work(self._service)
+            with self._service.indexes.as_locked():
+                await work(self._service)
 
         self._service.in_background(limited())
 
