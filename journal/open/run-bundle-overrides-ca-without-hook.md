@@ -3,7 +3,9 @@
 A Python fails TLS if it sets `session.verify` to its own CA and lacks keel's hook, since requests lets `REQUESTS_CA_BUNDLE` outrank that.
 
 **Narrowed [once](../a-hook-without-pythonpath.md) and [again](../settings-at-exec.md).** keel's library cannot run the hook if keel was installed without a C compiler, or the Python is static or PyPy.
-The gate then gives it by `PYTHONPATH`. That leaves such a Python under `-I`, `-E` or `-S`, as another user or without the gate, and an installer under `--no-gate`. They fail with an error.
+The gate then gives it by `PYTHONPATH`. Under `-I`, `-E` or `-S` it empties the two variables instead, and answers OpenSSL's open of certifi's bundle with keel's
+(tests/installers/test_pythonpath.py::test_a_python_without_the_hook_keeps_its_own_ca_and_trusts_the_agent). Doing that for every Python was not built, since the library lets most opens pass unseen.
+That leaves PyPy under those options, such a Python as another user or without the gate, and an installer under `--no-gate`. There a session trusts keel's bundle, with every public CA, in place of its own.
 
 | Option | Why not |
 |---|---|

@@ -219,7 +219,9 @@ def test_a_file_in_another_mount_namespace_is_judged_as_it_is_there(gated):
 def test_an_ordinary_user_has_the_gate_and_hears_of_a_process_that_it_cannot_see(gated):
     result = gated.sh("grep NoNewPrivs /proc/self/status; cat bad/code", before=ORDINARY, code=3)
     assert result.stdout.split() == ["NoNewPrivs:", "1"]
-    code = "import ctypes; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0); print(open('good/code').read())"
+    # The library could tell the gate of a plain open, and does not see one that may create.
+    code = "import ctypes; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0); file = open('good/code', 'a+')"
+    code += "; file.seek(0); print(file.read())"
     result = gated.python(code, before=ORDINARY, code=1)
     assert not result.stdout and "the kernel hides" in result.stderr
     script = f'ln -s {os.path.realpath(sys.executable)} signer; ./signer -c "{code}"'

@@ -177,9 +177,9 @@ def test_a_gradle_with_its_own_home_takes_no_namesake_from_there(java):
     line = f"{java.folder}/bin/gradle --no-daemon -g {java.user}/.gradle gather"
     java.plain("sh", "-c", line)
     shutil.rmtree(java.project / "out")
-    said = java.run("sh", "-c", line, code=5).stderr
-    assert "the catalog allows no such file" in said
-    assert not any(it.read_bytes() for it in java.project.glob("out/*"))
+    java.run("sh", "-c", line)
+    taken = [it.read_bytes() for it in java.project.glob("out/*")]
+    assert taken == [pom.with_suffix(".jar").read_bytes()]
 
 
 def test_an_old_maven_is_refused_a_stopped_jar_with_nothing_to_compile_and_without_the_gate(java):

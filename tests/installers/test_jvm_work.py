@@ -321,3 +321,73 @@ def test_a_program_keeps_the_security_settings_that_it_names_before_java_opts(tr
     (script,) = trial.project.glob("build/install/*/bin/*[!t]")
     env = {"JAVA_HOME": str(maven.java().resolve().parents[1])}
     assert trial.run(script, env=env).stdout == "kept"
+
+
+UNPACKING = """
+import org.gradle.api.artifacts.transform.*
+abstract class Copying implements TransformAction<TransformParameters.None> {
+  @InputArtifact abstract Provider<FileSystemLocation> getInput()
+  void transform(TransformOutputs to) { to.file('size').text = input.get().asFile.bytes.length }
+}
+def kind = Attribute.of('artifactType', String)
+dependencies.registerTransform(Copying) {
+  from.attribute(kind, 'jar'); to.attribute(kind, 'made')
+}
+tasks.register('unpack', Sync) {
+  def incoming = configurations.runtimeClasspath.incoming
+  from incoming.artifactView { attributes.attribute(kind, 'made') }.files
+  into 'out'
+}
+"""
+WAITING = """
+def waiting = file('waiting'), go = file('go')
+tasks.register('slow') { doLast { waiting.text = ''; while (!go.exists()) sleep(100) } }
+tasks.named('gather') { dependsOn 'slow' }
+"""
+
+
+def test_gradle_takes_no_cached_transform_of_a_stopped_local_jar(trial):
+    maven.equip(trial, trial.central.url)
+    trial.publish((local := Repository(trial.folder / "local")).add(trial.name))
+    needed = f"{GROUP}:{trial.name}:1.0.0"
+    maven.gradle_project(
+        trial.project, [repr(needed)], f"maven {{ url = '{local.folder}' }}", UNPACKING
+    )
+    trial.run("gradle", "unpack")
+    shutil.rmtree(trial.project / "out")
+    trial.cluster.revoke(needed, reason=REASON)
+    assert REASON in trial.run("gradle", "unpack", code=3).stderr
+    assert not (trial.project / "out/size").exists()
+
+
+def test_gradle_fails_for_a_jar_that_a_stop_takes_out_between_two_tasks(trial):
+    maven.equip(trial, trial.central.url)
+    trial.central.add(trial.name)
+    needed = f"{GROUP}:{trial.name}:1.0.0"
+    maven.gradle_project(trial.project, [repr(needed)], more=WAITING)
+    with ThreadPoolExecutor() as threads:
+        build = threads.submit(trial.run, "gradle", "--configuration-cache", "gather", code=None)
+        try:
+            eventually(lambda: build.done() or (trial.project / "waiting").exists(), 300)
+            trial.cluster.keel("hold", needed, "--reason", REASON)
+            eventually(lambda: not [*trial.home.glob(f"run/caches/**/{trial.name}-1.0.0.jar")])
+            trial.cluster.keel("release", needed)
+            trial.run("sleep", "3")  # in which the build's gate hears of that
+        finally:
+            (trial.project / "go").touch()
+        assert build.result().returncode and "stopped" in build.result().output
+
+
+@pytest.mark.parametrize(
+    "start", ["GRADLE_USER_HOME=~/.gradle GRADLE_OPTS=-Xmx128m {0}", "{0} -g ~/.gradle"]
+)
+def test_a_gradle_with_a_home_of_its_own_is_not_up_to_date_with_a_stopped_jar(trial, start):
+    maven.equip(trial, trial.central.url)
+    trial.central.add(trial.name)
+    needed = f"{GROUP}:{trial.name}:1.0.0"
+    maven.gradle_project(trial.project, [repr(needed)])
+    script = f"{start.format(trial.folder / 'bin/gradle')} gather"
+    trial.plain("sh", "-c", script)  # which leaves a daemon outside the gate
+    trial.run("sh", "-c", script)
+    trial.cluster.revoke(needed, reason=REASON)
+    assert REASON in trial.run("sh", "-c", script, code=3).stderr

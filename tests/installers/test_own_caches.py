@@ -154,8 +154,11 @@ def test_a_cached_wheel_that_no_lockfile_names_counts_as_its_download(trial, ins
         line = line.replace(" install ", f" install -f {trial.dist}/links.html ")
         url = re.search(r"http://[\d.:]+", line)[0]
         (trial.dist / "links.html").write_text(f'<a href="{url}/{py.name}/{archive.name}">it</a>')
-    assert "the catalog allows no such file" in trial.run("sh", "-c", line, code=5).stderr
-    assert not py.has()
+    result = trial.run("sh", "-c", line, code=5 if make is wheel else None)
+    if make is wheel:
+        assert "the catalog allows no such file" in result.stderr and not py.has()
+    else:  # a cache that has builds is not used at all
+        assert py.version() == "0.1" if installer == "poetry" else not py.has()
     trial.publish(archive)
     trial.run("sh", "-c", line)
     assert py.version() == "1.0"
@@ -169,3 +172,21 @@ def test_npm_takes_no_unlisted_tarball_of_a_plain_address_from_its_own_cache(tri
     js.clean()
     assert "the catalog allows no such file" in trial.run("sh", "-c", line, code=5).stderr
     assert not js.versions()
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv", "poetry"])
+def test_a_scripts_own_cache_gives_nothing_that_a_stopped_package_has_built(trial, installer):
+    py, built = Python(trial, installer), f"{trial.name}built"
+    py.bad_wheel()
+    py.publish(sdist(trial.dist, built, build_requires=[py.name]))
+    py.project(built)
+    install = {
+        "pip": f"PIP_CACHE_DIR=~/own {py.python} -m pip install {built}",
+        "uv": f"UV_CACHE_DIR=~/own {BIN}/uv pip install {built}",
+        "poetry": f"POETRY_CACHE_DIR=~/own {trial.folder}/bin/poetry install",
+    }[installer]
+    trial.run("sh", "-c", install)
+    assert py.has(built) and [*trial.user.glob(f"own/**/{built}-*.whl")]
+    py.reset()
+    trial.revoke()
+    assert trial.run("sh", "-c", install, code=None).returncode and not py.has(built)

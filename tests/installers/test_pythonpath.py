@@ -77,3 +77,18 @@ def test_a_python_without_the_gates_library_has_the_hook_and_shows_nothing_of_it
     script = "export PYTHONUNBUFFERED=1; ./show; PYTHONPATH= ./show; PYTHONPATH=src python show"
     usual = trial.plain("sh", "-c", script).stdout
     assert trial.plain(*keel, "run", "--", "sh", "-c", script).stdout == usual
+
+
+@pytest.mark.parametrize("option", ["-I", "-E"])
+def test_a_python_without_the_hook_keeps_its_own_ca_and_trusts_the_agent(trial, option):
+    keel, program = without_library(trial), calling_with_its_own_ca(trial)
+    python = *keel, "run", "--", sys.executable, option
+    assert trial.plain(*python, program).stdout == "200\n"
+    Python(trial, "uv").bad_wheel()
+    listing = f"https://pypi.org/simple/{trial.name}/"
+    public = f"import requests; requests.get('{listing}').raise_for_status()"
+    trial.plain(*python, "-c", public)  # for which the agent answers, and asks nobody
+    pinned = public.replace("requests.get", "it = requests.Session(); it.verify = 'ca.pem'; it.get")
+    assert "CERTIFICATE_VERIFY_FAILED" in trial.plain(*python, "-c", pinned, code=1).stderr
+    reading = "-c", "import certifi; print(len(open(certifi.where()).read()))"
+    assert trial.plain(*python, *reading).stdout == trial.plain(sys.executable, *reading).stdout

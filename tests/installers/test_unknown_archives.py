@@ -262,3 +262,13 @@ def test_what_was_installed_from_a_local_archive_can_be_copied_moved_and_unpacke
         use += f"; {sys.executable} -c 'import {js.name}'"
         trial.run("sh", "-ec", f"{way.format(at)}; {use}", cwd=trial.folder)
         trial.run("sh", "-ec", use, cwd=trial.folder)
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+@pytest.mark.parametrize("options", [(), ("--target", "lib")])
+def test_what_a_wheel_vendors_needs_no_origin_of_its_own(trial, installer, options):
+    py, info = Python(trial, installer), f"{trial.name}/_vendor/inner-1.0.dist-info"
+    files = {"METADATA": "Name: inner\nVersion: 1.0\n", "INSTALLER": "pip\n", "RECORD": ""}
+    files["WHEEL"] = "Wheel-Version: 1.0\nTag: py3-none-any\n"
+    py.bad_wheel(files={f"{info}/{name}": text for name, text in files.items()})
+    trial.run(*py.install, *options, py.name)

@@ -8,8 +8,10 @@ from tests.gate.test_restarting import UNDER_A_TIMER, compiled
 from tests.installers.conftest import trial
 from tests.installers.test_own_connections import WAITS_FOR_A_SERVER
 from tests.installers.test_pythonpath import calling_with_its_own_ca, without_library
+from tests.installers.test_unreadable_programs import hidden_reading
 from tests.support.known_bugs import expect_fixed
 from tests.support.maven import write
+from tests.support.pythons import BIN, Python
 
 __all__ = ["trial"]
 
@@ -31,10 +33,11 @@ def test_a_signal_fails_no_call_of_a_static_program(trial):
 
 
 @pytest.mark.known_bug("run-bundle-overrides-ca-without-hook")
-def test_a_sessions_own_ca_counts_under_a_keel_that_was_built_without_a_compiler(trial):
+def test_a_sessions_own_ca_counts_without_the_gate_and_without_a_compiler(trial):
     """TLS fails, since requests lets the bundle in keel's variables outrank `session.verify`."""
     keel, program = without_library(trial), calling_with_its_own_ca(trial)
-    result = trial.plain(*keel, "run", "--", sys.executable, "-I", program, code=None)
+    next((trial.folder / "plain").rglob("_trigger.*.so")).unlink()
+    result = trial.plain(*keel, "run", "--no-gate", "--", sys.executable, "-I", program, code=None)
     expect_fixed(result.stdout == "200\n", result.output)
 
 
@@ -44,3 +47,29 @@ def test_a_program_that_retries_a_refused_connection_can_wait_for_a_server(trial
     expect_as_without_keel(
         trial, sys.executable, "-S", "-c", f"import site; site.main()\n{WAITS_FOR_A_SERVER}"
     )
+
+
+@pytest.mark.known_bug("run-hidden-process-goes-unjudged")
+def test_a_hidden_static_program_opens_no_stopped_file(trial):
+    """It has no library that could tell the gate its paths."""
+    read, (file, _) = hidden_reading(trial, "-static")
+    trial.revoke()
+    expect_fixed(not (result := read(file)).stdout, result.output)
+
+
+CLEARS_ITS_ENVIRONMENT = """
+#include <unistd.h>
+int main(int count, char **words) { return execve(words[1], words + 1, (char *[]){0}); }
+"""
+
+
+@pytest.mark.known_bug("run-no-gate-static-parent-installs-revoked")
+def test_without_the_gate_a_static_program_starts_no_install_of_a_stopped_wheel(trial):
+    """Nothing of keel's is left in the installer's process, or above it."""
+    archive = (py := Python(trial, "uv")).bad_wheel()
+    starter = compiled(trial.project, CLEARS_ITS_ENVIRONMENT, "-static")
+    trial.revoke()
+    setup = f'eval "$({BIN}/keel setup --no-gate --env)"'
+    install = f"{BIN}/uv pip install --no-cache --offline -p {py.python} {archive}"
+    result = trial.plain("sh", "-ec", f"{setup}; {starter} {install}", code=None)
+    expect_fixed(not py.has(), result.output)

@@ -13,7 +13,7 @@
 
 enum { READ, READ_HOW, START, EXEC, MAKE, MOVE, MOVE_FROM, ACCESS, CONFINE }; /* as in kernel.py */
 enum { FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED, AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY,
-       LEVEL, EXPIRED, CONFINING, DEEP_READ, DEEP_MAKE, DEEP_MOVE }; /* questions, as in plain_loop.py */
+       LEVEL, EXPIRED, CONFINING, DEEP_READ, DEEP_MAKE, DEEP_MOVE, TOLD }; /* questions, as in plain_loop.py */
 enum { JOINING = -0x6b65656c, PAGE = 4096, LONG_PATH = 2 * PATH_MAX + 64, OPENAT2 = 437, IN_ROOT = 0x10 };
 static const char GO_STARTS[] = "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size"; /* by opening this */
 static const char LIST[] = "/etc/ld.so.preload", LIBRARY[] = "/keel-gate/restart-before-libasan.so"; /* as in preloading.py */
@@ -218,6 +218,12 @@ static int give(struct gate *gate, int fd, struct seccomp_notif_resp *reply) {
     return 1;
 }
 
+/* As in certifi_bundles.py. */
+static bool may_be_bundle(const char *name) {
+    const char *last = strrchr(name, '/');
+    return last && (!strcmp(last, "/cacert.pem") || !strcmp(last, "/ca-certificates.crt") || !strcmp(last, "/tls-ca-bundle.pem"));
+}
+
 static void decide(struct gate *gate, struct seccomp_notif *paused, struct seccomp_notif_resp *reply) {
     const struct call *call = gate->calls.buf, *end = call + gate->calls.len / sizeof *call;
     while (call < end && (call->arch != paused->data.arch || call->number != paused->data.nr)) call++;
@@ -235,6 +241,12 @@ static void decide(struct gate *gate, struct seccomp_notif *paused, struct secco
         return;
     }
     if (has_expired(table)) ask(gate, EXPIRED, pid, "", -1);
+    if (call->kind == READ && folder == TELLING) {
+        char part[TOLD_AT_ONCE + 1] = "";
+        int answer = ask(gate, TOLD, pid, memcpy(part, arguments + 3, TOLD_AT_ONCE), arguments[1] & INT_MAX);
+        reply->error = answer == NO ? -EACCES : answer == HIDDEN ? -EHIDDEN : -ENOENT, reply->flags = 0;
+        return;
+    }
     uint64_t flags = 0, width = paused->data.arch & 0x80000000 ? UINT64_MAX : UINT32_MAX;
     if (call->kind == READ_HOW) peek(pid, arguments[2] & width, &flags, sizeof flags);
     if (flags & NOT_READING) return;
@@ -246,10 +258,13 @@ static void decide(struct gate *gate, struct seccomp_notif *paused, struct secco
         return;
     }
     int is_supplied = kind == READ && !error && (!strcmp(name, LIST) || !strcmp(name, LIBRARY) || !strcmp(name, TABLE));
+    is_supplied |= kind == READ && !error && !(arguments[call->path + 1] & O_CLOEXEC) && may_be_bundle(name);
     if (is_supplied && give(gate, ask(gate, SUPPLY, pid, name, -1), reply)) return;
     if (kind == START || (!error && !strcmp(name, GO_STARTS))) kind = START, strcpy(name, "/proc/self/exe");
     if (!error) answer = answer_for(gate, pid, kind, folder, name);
-    else if (error != EFAULT && error != ENAMETOOLONG) answer = ask(gate, UNSEEN, pid, "", error);
+    else if (error != EFAULT && error != ENAMETOOLONG)
+        answer = ask(gate, UNSEEN, pid, kind == READ && arguments[0] >> 32 == CAN_TELL ? "it can tell" : "", error);
+    if (answer == HIDDEN) reply->error = -EHIDDEN, reply->flags = 0;
     if (!error && answer != NO && (kind == START || kind == EXEC)) answer = answer_for(gate, pid, EXEC, AT_FDCWD, here);
     int has_folders = call->folder >= 0;
     if (call->kind == MOVE && !read_name(pid, arguments[has_folders] & width, name))

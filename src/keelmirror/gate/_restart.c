@@ -94,6 +94,22 @@ static bool is_the_kernels(const char *path, const char *end) {
     return (end - path > 6 && fits("/corp/", path, path + 6)) || (end - path > 5 && fits("/sys/", path, path + 5));
 }
 
+/* Has the gate judge a descriptor. ENOENT is its leave, since the kernel then finds no such name. */
+static int verdict_on(int fd) {
+    while (syscall(SYS_openat, (long)CAN_TELL << 32 | (uint32_t)fd, "", O_RDONLY) < 0 && errno == EINTR) continue;
+    return errno;
+}
+
+/* Likewise by its path, for a process that the gate cannot look into. */
+static int verdict_on_told(const char *path, const char *end, long inode) {
+    for (;; path += TOLD_AT_ONCE) {
+        uint64_t part[TOLD_AT_ONCE / 8] = {0};
+        for (int at = 0; at < TOLD_AT_ONCE && path + at < end; at++) part[at / 8] |= (uint64_t)(unsigned char)path[at] << at % 8 * 8;
+        while (syscall(SYS_openat, (long)TELLING, inode, 0L, part[0], part[1], part[2]) < 0 && errno == EINTR) continue;
+        if (errno != ENOENT || end - path < TOLD_AT_ONCE) return errno;
+    }
+}
+
 /* Judges the result of a marked open. False if the call is to be made again, and paused. */
 static bool conclude_open(struct table *table, int *fd, const char *name) {
     if (*fd < 0) return errno == ENOENT ? !may_be_notes(name) : errno == ENOTDIR || errno == EINTR;
@@ -105,13 +121,13 @@ static bool conclude_open(struct table *table, int *fd, const char *name) {
         if (is_the_kernels(path, end)) return true; /* to read it might wait, or use it up */
         char *folder_end = (char *)last_slash(path, end);
         int64_t written = nanoseconds(status.st_ctim);
-        if (is_clean(table, path, folder_end, written, NULL, NULL) && !may_be_archive(table, *fd) &&
+        if (table && is_clean(table, path, folder_end, written, NULL, NULL) && !may_be_archive(table, *fd) &&
             !may_be_new_code(table, written, "/proc/self/exe")) return true;
-        /* To close it would end the program's locks on the file. So the gate judges the descriptor,
-         * and if it lets this call go on, the kernel finds no such name. */
+        /* To close it would end the program's locks on the file. So the gate judges the descriptor. */
         uint64_t judged = hash_of(NO_PATH, path, end);
-        while (syscall(SYS_openat, *fd, "", O_RDONLY) < 0 && errno == EINTR) continue;
-        int error = errno;
+        int error = verdict_on(*fd);
+        if (error == EHIDDEN) error = verdict_on_told(path, end, status.st_ino);
+        if (error == EHIDDEN) return syscall(SYS_close, *fd), false;
         if (error != ENOENT) return syscall(SYS_close, *fd), *fd = -1, errno = error, true;
         /* The judges object to no file that has gone meanwhile, as when it was taken out. */
         if ((end = path_of(*fd, path)) && hash_of(NO_PATH, path, end) == judged && !fits(")deteled( ", path, end)) return true;
@@ -275,8 +291,9 @@ CALL(execv, (const char *path, char *const *argv), syscall(SYS_execve, path, arg
     int before = errno;                                                                            \
     hook_python();                                                                                 \
     flags &= ~JUDGED;                                                                              \
-    struct table *table = flags & (NOT_READING | O_CREAT) ? NULL : usable_table();                 \
-    if (table) {                                                                                   \
+    bool is_read = !(flags & (NOT_READING | O_CREAT));                                             \
+    struct table *table = is_read ? usable_table() : NULL;                                         \
+    if (table || (is_read && verdict_on(AT_FDCWD) == EHIDDEN)) {                                   \
         flags |= JUDGED;                                                                           \
         int fd = NEXT(name, syscall(SYS_openat, at, path, flags, mode), __VA_ARGS__);              \
         if (conclude_open(table, &fd, path)) return errno = fd < 0 ? errno : before, fd;           \
@@ -325,7 +342,7 @@ static int own_open(const char *path, int flags) { OPENING(open64, AT_FDCWD, 0, 
     }                                                                                              \
     FILE *fopen##size(const char *path, const char *how) {                                         \
         int before = errno;                                                                        \
-        if (flags_of(how) >= 0 && usable_table())                                                  \
+        if (flags_of(how) >= 0 && (usable_table() || verdict_on(AT_FDCWD) == EHIDDEN))             \
             return errno = before, stream_of(own_open(path, flags_of(how)), how);                  \
         RESTARTING(fopen##size, NULL, !may_wait(AT_FDCWD, path), *how == 'r' ? NULL : path,        \
                    _IO_fopen(path, how), path, how)                                                \

@@ -18,7 +18,10 @@
 
 enum { NOT_READING = O_WRONLY | O_TRUNC | O_EXCL | O_DIRECTORY | O_PATH };
 enum { JUDGED = 1 << 30 };                /* as in kernel.py */
-enum { NO, YES, THIS_ONCE, AGAIN, QUIET }; /* answers, as in plain_loop.py */
+enum { NO, YES, THIS_ONCE, AGAIN, QUIET, HIDDEN }; /* answers, as in plain_loop.py */
+/* A library marks a call with CAN_TELL, above its descriptor. If the kernel hides its process from the
+ * gate, that fails with EHIDDEN. It then tells the path in the registers of calls on TELLING. */
+enum { CAN_TELL = 1 << 29, EHIDDEN = EMEDIUMTYPE, TELLING = -0x6b65656d, TOLD_AT_ONCE = 24 };
 enum { KNOWN = 1 << 17, WAYS = 4, RECENT = 1 << 14, AGES = 1 << 12, RULES = 1 << 16 };
 enum { MORE = 24 }; /* the room for a further name behind a path */
 enum { HEAD = 512, MAGICS = 16, PATTERNS = 24, PATTERN = 32, LISTING = 2048, MANY_NAMES = 200, MOST_NAMES = 4000 };

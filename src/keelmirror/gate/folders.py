@@ -29,6 +29,7 @@ _MANY_NAMES = 200
 # Seconds spent on single packages, after which their whole tree is read. Below `keel install` none
 # takes a round trip, and most scripts load a few. See journal/around-the-scripts.md.
 _ONE_BY_ONE = 0.2 if HELD in os.environ else 0.02
+_SLOW = 0.1  # seconds
 _MOST_FOLDERS = 200_000
 
 
@@ -123,6 +124,7 @@ class _Area:
         self.asking, self.is_new = _thread.allocate_lock(), True
         self.arrived = list[str]()  # the packages that have just been put there
         self.spent = 0.0  # on single packages, less ten times what its readings have taken
+        self.is_slow = False  # to clear, when that was last done
 
 
 class Folders:
@@ -137,9 +139,14 @@ class Folders:
         self._areas: dict[str, _Area] = {}
         self._crates = AllowedCrates()
 
-    def forget_answers(self) -> None:
+    def forget_answers(self, *, may_recur: bool = False) -> None:
+        """Stops may follow each other faster than a large tree is cleared. So it is not asked about
+        again before its single packages have taken ten times as long.
+        """
         self._crates = AllowedCrates()  # first, since `clears_crate` takes it last
-        self._answers, self._looked_around, self._cleared, self._areas = {}, {}, {}, {}
+        areas = [*self._areas.items()] if may_recur else []
+        slow = {at: it for at, it in areas if it.is_fit and (it.is_slow or it.asking.locked())}
+        self._answers, self._looked_around, self._cleared, self._areas = {}, {}, {}, slow
 
     def forget_listing(self, folder: str) -> None:
         self._listed.pop(folder, None)
@@ -265,7 +272,8 @@ class Folders:
             began = time.monotonic()
             cleared = ask(question | {"package": package, "may read": may_read})["cleared"]
             area.is_fit, area.is_new = bool(cleared), False
-            area.spent = -10 * (time.monotonic() - began) if may_read else area.spent
+            area.is_slow = (taken := time.monotonic() - began) > _SLOW
+            area.spent = -10 * taken if may_read or (area.is_slow and cleared) else area.spent
             if cleared:
                 kept.update(stamps := cleared["stamps"])
                 table.vouch(epoch, struct.pack(f"{len(stamps)}Q", *stamps.values()))

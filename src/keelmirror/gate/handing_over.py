@@ -11,7 +11,7 @@ import os
 import stat
 import sys
 
-from keelmirror.gate import outside, starting
+from keelmirror.gate import certifi_bundles, outside, starting
 from keelmirror.gate.libraries import built_library
 from keelmirror.gate.programs import RELAY, call_of_installer, command_line, is_relay
 from keelmirror.gate.replacing import replace
@@ -70,15 +70,20 @@ class HandOver:
 
     def with_hook(self, program: str, pid: int) -> bool:
         """A Python in which the gate's library cannot run the hook starts again with the hook on
-        PYTHONPATH. That puts the variable back, so no script or child sees it.
+        PYTHONPATH. That puts the variable back, so no script or child sees it. One that heeds no
+        PYTHONPATH starts again without the variables that the hook would have made harmless.
         """
         if (name := _plain_name(program)) not in ("python", "pypy"):
             return False
         if name == "python" and self._has_library and not _is_static(pid):
             return False
         env, words = _variables(pid), command_line(pid).split(b"\0")[1:6]
-        if starting.BEFORE_HOOK in env or any(map(_skips_pythonpath, words)):
+        if starting.BEFORE_HOOK in env:
             return False
+        if any(map(_skips_pythonpath, words)):
+            emptied = [*map(os.fsencode, certifi_bundles.changes_for(env))]
+            may_start = emptied and name == "python" and _sees(pid, self._ca)
+            return bool(may_start and replace(pid, [], emptied, os.fsencode(program)))
         if not _sees(pid, hook := env.get("KEEL_PYTHON_HOOK", "")):
             return False
         path = ":".join(filter(None, [os.path.dirname(hook), own := env.get("PYTHONPATH")]))

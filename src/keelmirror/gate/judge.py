@@ -703,15 +703,15 @@ class GateJudge:
         except OSError:
             time.sleep(0.1)
         self._watched.discard(record)
-        self.forget_verdicts()
+        self.forget_verdicts(may_recur=True)
         try:
             self._judge_running_builds()
         except OSError:  # each is judged again at its next step
             return
 
-    def forget_verdicts(self) -> None:
+    def forget_verdicts(self, *, may_recur: bool = False) -> None:
         self._round += 1  # twice, so that no answer from before counts for the new round
-        self._folders.forget_answers()
+        self._folders.forget_answers(may_recur=may_recur)
         self._crates = AllowedCrates()
         self._archives, self._bystanders, self._zips = set(), set(), {}
         if len(self._packed) > _MOST_PROGRAMS:

@@ -11,10 +11,11 @@ import errno
 import os
 import time
 
-from keelmirror.gate import below, kernel, other_users
+from keelmirror.gate import below, certifi_bundles, kernel, other_users
 from keelmirror.gate import plain_loop as plain
 from keelmirror.gate.libraries import built_library
-from keelmirror.gate.plain_loop import AGAIN, NO, QUIET, THIS_ONCE, YES
+from keelmirror.gate.magics import is_archive
+from keelmirror.gate.plain_loop import AGAIN, HIDDEN, NO, QUIET, THIS_ONCE, YES
 from keelmirror.gate.preloading import Preloader
 from keelmirror.gate.programs import (
     command_line,
@@ -60,6 +61,7 @@ class Loop:
         self.forget = built.forget
         self._taken: dict[int, other_users.Ids | None] = {}  # by threads that decide a call again
         self._seen_starting = set[tuple[bytes, int]]()  # large programs, by first word and size
+        self._parts: dict[int, bytes] = {}  # of the path that each hidden thread is telling
         self._join, self._threads = join, list[None]()
         library = built_library("_restart")
         self._preloader = Preloader(library, lambda: table.fd) if library else None
@@ -129,6 +131,8 @@ class Loop:
     def _preload(self, question: int, pid: int, name: str) -> int:
         """If that fails, the program starts without the library."""
         try:
+            if question == plain.SUPPLY and os.fsencode(name).endswith(certifi_bundles.NAMES):
+                return certifi_bundles.supply(pid, name)
             if self._preloader and question == plain.SUPPLY:
                 return self._preloader.supply(pid, name)
             if self._preloader and question == plain.CONFINING:
@@ -163,7 +167,9 @@ class Loop:
             if (name := below.name_of(pid)) == below.OWN_NAME:
                 return THIS_ONCE
             if question == plain.UNSEEN:
-                return self._note_unseen(pid, os.fsdecode(name), fd)
+                return self._note_unseen(pid, os.fsdecode(name), fd, can_tell=bool(path))
+            if question == plain.TOLD:
+                return self._may_read_told(pid, raw_path, fd)
             if question in (plain.DEEP_READ, plain.DEEP_MAKE, plain.DEEP_MOVE):
                 return self._may_go_deep(question, pid, raw_path, fd)
             if question == plain.FOLDER:
@@ -178,6 +184,27 @@ class Loop:
                 return NO
             self._note_failure(pid, f"{path or 'a file'}: {error!r}")
             return -1 if question == plain.JOIN else NO
+
+    def _may_read_told(self, pid: int, part: bytes, inode: int) -> int:
+        """HIDDEN if that path means another file here."""
+        told = self._parts.pop(pid, b"") + part
+        if len(part) == plain.TOLD_AT_ONCE:
+            self._parts[pid] = told
+            return YES
+        path, judges = os.fsdecode(told), self.judges
+        try:
+            fd = os.open(path, os.O_RDONLY | os.O_NONBLOCK | os.O_NOCTTY)
+        except OSError:
+            return HIDDEN
+        try:
+            if os.fstat(fd).st_ino % 2**31 != inode:
+                return HIDDEN
+            folder = path.rpartition("/")[0] or "/"
+            if not all(it.folder_is_clean(folder) or it.may_open(path, pid) for it in judges):
+                return NO
+            return not is_archive(fd) or all(it.may_open_archive(path, fd, pid) for it in judges)
+        finally:
+            os.close(fd)
 
     def _may_go_deep(self, question: int, pid: int, name: bytes, folder: int) -> bool:
         """A rename could take a package that the command has laid out of its end's sight."""
@@ -218,7 +245,7 @@ class Loop:
             self._note_failure(pid, _UNREADABLE.format(os.fsdecode(below.name_of(pid))))
         return is_unread
 
-    def _note_unseen(self, pid: int, name: str, error: int) -> int:
+    def _note_unseen(self, pid: int, name: str, error: int, *, can_tell: bool) -> int:
         """The kernel hides a process that guards secrets, as gpg does, or is another user's."""
         if error in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
             raise OSError(error, os.strerror(error))
@@ -228,6 +255,8 @@ class Loop:
             and other_users.ids_of(pid)
         ):
             return AGAIN
+        if error == errno.EPERM and can_tell:
+            return HIDDEN
         if error == errno.EPERM and loads_packages(name, command_line(pid)):
             self._note_failure(pid, _HIDDEN.format(name))
             return NO

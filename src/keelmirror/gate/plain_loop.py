@@ -15,6 +15,7 @@ import stat
 import struct
 import time
 
+from keelmirror.gate import certifi_bundles
 from keelmirror.gate.below import JOINING
 from keelmirror.gate.kernel import (
     ACCESS,
@@ -39,7 +40,8 @@ if TYPE_CHECKING:
 FOLDER, OPEN, ARCHIVE, RUN_IN, MADE, UNSEEN, JOIN, MOVING, STARTED = range(9)  # questions
 AS_ITS_USER, AS_THE_GATE, HAS_LIST, SUPPLY, LEVEL, EXPIRED, CONFINING = range(9, 16)
 DEEP_READ, DEEP_MAKE, DEEP_MOVE = range(16, 19)  # with a name, and the descriptor that it starts at
-NO, YES, THIS_ONCE, AGAIN, QUIET = range(5)  # answers
+TOLD, TOLD_AT_ONCE = 19, 24  # a part of a hidden process's path, and its bytes
+NO, YES, THIS_ONCE, AGAIN, QUIET, HIDDEN = range(6)  # answers
 CALL, MAGIC, HEAD = struct.Struct("Iiiii"), struct.Struct("II24s"), 512
 MAGICS, NEVER = 16, 2**63 - 1
 
@@ -203,7 +205,11 @@ class _Gate:
             if kind == ACCESS:
                 has_list = name == _SUPPLIED[0] and self._ask(HAS_LIST, pid, b"", -1)
                 return 0, 0, 0 if has_list else _GO_ON
-            if kind == READ and name in _SUPPLIED and (fd := self._ask(SUPPLY, pid, name, -1)) >= 0:
+            is_bundle = (
+                name.endswith(certifi_bundles.NAMES) and not arguments[path_at + 1] & os.O_CLOEXEC
+            )
+            is_supplied = kind == READ and (is_bundle or name in _SUPPLIED)
+            if is_supplied and (fd := self._ask(SUPPLY, pid, name, -1)) >= 0:
                 return self._give(call, fd)
             if kind == MOVE:
                 origin = _WORKING_FOLDER if folder_at < 0 else ctypes.c_int(arguments[0]).value

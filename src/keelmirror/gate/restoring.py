@@ -50,9 +50,9 @@ class RestoringJudge(GateJudge):
         return super().may_start(program, pid)
 
     def _lacks_plan(self, pid: int) -> bool:
-        """Once Maven's script has started Java, no launcher can stand in for it."""
+        """Once the script of Maven or Gradle has started Java, no launcher can stand in for it."""
         script = command_line(pid).partition(b"\0")[2]
-        if not script.partition(b"\0")[0].endswith((b"/mvn", b"/mvnw")):
+        if not script.partition(b"\0")[0].endswith((b"/mvn", b"/mvnw", b"/gradle", b"/gradlew")):
             return False
         return bool(self._agent.ask_briefly({"script": script, "by": pid}).get("needs launcher"))
 

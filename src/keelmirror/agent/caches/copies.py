@@ -19,7 +19,7 @@ from keelmirror.ecosystems.targets import Target
 from keelmirror.gate import marks
 from keelmirror.gate.table import built
 from keelmirror.toolchains.file_hashes import Contents, files_in, hash_of, zip_hashes
-from keelmirror.toolchains.npm.scan.installed_files import is_from_source
+from keelmirror.toolchains.npm.scan.installed_files import is_bundled, is_from_source
 from keelmirror.toolchains.npm.scan.records import InstallRecords
 from keelmirror.toolchains.opened import stated_by
 from keelmirror.toolchains.pypi.scan import holdings
@@ -141,7 +141,8 @@ def pins_of(copy: str) -> tuple[Pin, ...]:
         outer = outer.rpartition(f"/{marks.MODULES}/")[0]
     found = unpacked_in("npm", copy, 0)
     pins = tuple(pin for it in found if isinstance(it, Unpacked) for pin in it.holding.pins)
-    if pins or folder_to_install(copy) or not _is_restored(copy) or _is_source_tree(copy):
+    is_tools = _notes(copy) and not (folder_to_install(copy) or is_bundled(copy))
+    if pins or not (is_tools and _is_restored(copy)) or _is_source_tree(copy):
         return pins
     name = copy.rpartition(f"/{marks.MODULES}/")[2]  # Node loads it whatever it says of itself
     return (Pin(Target("npm", name, "0.0.0")),)

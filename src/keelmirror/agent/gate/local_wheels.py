@@ -7,13 +7,16 @@ from pathlib import Path
 from keelmirror.agent.gate.verdicts import Source
 from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
+from keelmirror.gate.marks import MODULES
 from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.installer import Destination, Installer, Invocation
 from keelmirror.toolchains.pypi.scan import wheel_digests
+from keelmirror.toolchains.pypi.scan.replaced import recorded
 from keelmirror.toolchains.pypi.scan.requirements import local_path
 from keelmirror.toolchains.scan.installed_files import InstalledPackage
 from keelmirror.toolchains.scan.settings_files import is_stream, texts
 
+_DEEPEST = 8  # folders, from a vendored package up to its owner's
 _OPTIONS = "-f", "--find-links"
 _SETTING = re.compile(r"^[ \t]*+(?:-f|(?:--)?find[-_]links)[\s=:]++(\[[^]]*+|.*)", re.M)
 
@@ -58,6 +61,8 @@ def may_be_unlisted(service: Source, package: InstalledPackage, since: int) -> b
     this machine was served that release, and no local wheel is known to have its files.
     """
     pin, caches = package.pin, service.caches
+    if package.place.suffix == ".dist-info" and _is_vendored(package):
+        return False
     if pin.digests or not (pin.release and pin.release.ecosystem == "pypi"):
         return bool(pin.digests)
     if package.is_installer or not (package.place / "INSTALLER").exists():
@@ -67,6 +72,16 @@ def may_be_unlisted(service: Source, package: InstalledPackage, since: int) -> b
     return bool(
         wheel_digests.unmarked(memory_of(service), package.place, _earliest(service, since))
     )
+
+
+def _is_vendored(package: InstalledPackage) -> bool:
+    """It is among the files of another package, as a dozen are in setuptools."""
+    site = package.place.parent
+    if site.name.endswith("-packages") and not {"site-packages", MODULES} & {*site.parent.parts}:
+        return False
+    owners = (it for folder in site.parents[:_DEEPEST] for it in folder.glob("*.dist-info"))
+    files = (it.parent / name for it in owners for name, _ in recorded(it))
+    return MODULES in site.parts or any(it.parent == package.place for it in files)
 
 
 def _earliest(service: Source, since: int) -> Callable[[Target], int]:

@@ -19,6 +19,7 @@ from keelmirror.toolchains.installers.installer import (
     Plan,
     authority,
     own_value,
+    past_its_shim,
 )
 from keelmirror.toolchains.maven.installers import (
     jvm,
@@ -29,7 +30,7 @@ HOMES = "gradle-home-"  # how their names start
 REPOSITORIES = (
     "KEEL_GRADLE_REPOSITORIES"  # names a file of those that builds have named, one a line
 )
-_PROPERTY = "gradle.user.home"
+_PROPERTY, _REGISTER = "gradle.user.home", "org.gradle.daemon.registry.base"
 _OWNERS = "gradle-homes"  # beside all caches: for the name of each home, a link to the user's own
 _INIT_SCRIPT = Path(__file__).with_name("keel.init.gradle")
 _PLUGIN_PORTAL = "https://plugins.gradle.org/m2"
@@ -76,6 +77,20 @@ class Gradle(jvm.JvmInstaller):
     def installs(self, call: Invocation) -> bool:
         return {"--version", "-v", "--help", "-h", "--stop", "--status"}.isdisjoint(call.arguments)
 
+    def check_start(self, call: Invocation) -> None:
+        if self.is_running(call) and self._is_astray(call, " ".join(call.arguments)):
+            raise past_its_shim("Gradle", "it has a home of its own, or has lost keel's options")
+
+    def needs_launcher(self, call: Invocation) -> bool:
+        """Its script, where `check_start` would refuse the JVM."""
+        return not self.is_running(call) and self._is_astray(call, call.env.get("GRADLE_OPTS", ""))
+
+    def _is_astray(self, call: Invocation, options: str) -> bool:
+        """It would lack the init script, or hand its build to a daemon from outside the gate."""
+        named = jvm.take_option(call.arguments, "-g", "--gradle-user-home")[0]
+        is_lacking = _REGISTER not in options or bool(named and not _is_vetted(named))
+        return GATED in call.env and self.installs(call) and is_lacking
+
     def sources(self, call: Invocation) -> Iterable[str]:
         if not (REPOSITORIES in call.env and any("gradle-" in it for it in call.arguments)):
             return ()
@@ -119,7 +134,7 @@ def _settings(env: Mapping[str, str], access: AgentAccess, cache: Path, own: Pat
     home = _home_for(own, cache)
     properties = jvm.properties(env, access) | {_PROPERTY: str(home)}
     if env.get(GATED):  # a daemon from outside the gate would open any file for this build
-        properties["org.gradle.daemon.registry.base"] = str(home / "daemon/gated")
+        properties[_REGISTER] = str(home / "daemon/gated")
     words = [shlex.quote(f"-D{name}={value}") for name, value in properties.items()]
     return {
         HOME: str(home),

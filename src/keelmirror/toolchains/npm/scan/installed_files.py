@@ -48,7 +48,7 @@ def packages_in(holding: Holding) -> Iterator[InstalledPackage]:
             below = (it for it in packages_below(holding.path) if it[1] in pins)
             found = [it for it in below if it[1] in unhashed or records.digests_of(it[0])]
     for folder, release in found:
-        if not (is_from_source(folder, records) or _is_bundled(folder)):
+        if not (is_from_source(folder, records) or is_bundled(folder)):
             with suppress(FileNotFoundError):
                 if not _is_patched(folder, release):
                     yield _package(Path(folder), Pin(release, (*records.digests_of(folder),)))
@@ -94,7 +94,7 @@ def is_from_source(folder: str, records: InstallRecords) -> bool:
     return records.is_from_source(folder) or records.is_buns_source(folder)
 
 
-def _is_bundled(folder: str) -> bool:
+def is_bundled(folder: str) -> bool:
     """Or it is another package's test data."""
     while f"/{_MODULES}/" in (folder := folder.rpartition(f"/{_MODULES}/")[0]):
         if not _PLACE.fullmatch(folder.rpartition(f"/{_MODULES}/")[2]):

@@ -14,7 +14,7 @@ from keelmirror.ecosystems.pypi.filenames import best_file, file_target
 from keelmirror.ecosystems.targets import Target
 from keelmirror.toolchains.installers.agent_services import AgentServices
 from keelmirror.toolchains.installers.command_line import Words
-from keelmirror.toolchains.installers.installer import Destination, Invocation, Plan
+from keelmirror.toolchains.installers.installer import Destination, Invocation, Plan, past_its_shim
 from keelmirror.toolchains.pypi.scan.holdings import environment, sites_of
 from keelmirror.toolchains.pypi.scan.requirements import CONSTRAINTS, INCLUDES, WantedPackages
 from keelmirror.toolchains.scan.settings_files import is_stream, texts
@@ -113,6 +113,15 @@ def upgrade_away(
         return []
 
     plan.follow = follow
+
+
+def require_no_foreign_builds(call: Invocation, variable: str, pattern: str) -> None:
+    """No stop erases the wheels that were built in a script's own cache, so a launcher must give it
+    keel's. `pattern` finds them, or their sources.
+    """
+    cache = Words(call.arguments, ["--cache-dir"]).value("--cache-dir") or call.env.get(variable)
+    if cache and "/run/caches/" not in cache and any((call.cwd / cache).glob(pattern)):
+        raise past_its_shim(call.name, f"its cache {cache} has builds that keel has not judged")
 
 
 def named_lists(call: Invocation) -> list[str]:

@@ -118,6 +118,8 @@ def keep_own_ca(sessions: Any) -> None:
     """requests ranks a session's `verify` below the bundles that keel names."""
     if not hasattr(sessions, "Session"):  # a project's own package of that name
         return
+    if bundle := os.environ.pop("KEEL_CERTIFI", ""):  # below a Python without this hook
+        os.environ.update({it: bundle for it in _BUNDLES if not os.environ.get(it)})
     merge = sessions.Session.merge_environment_settings
 
     def merged(self: Any, url: Any, proxies: Any, stream: Any, verify: Any, cert: Any) -> Any:

@@ -80,6 +80,10 @@ class Pip(Installer, NeedsProxy):
         own = words.value("--proxy") if words.has("--proxy") else variable
         return Network([own]) if own else usual_network(call.env)
 
+    def check_start(self, call: Invocation) -> None:
+        if self.may_download(call) and "--no-cache-dir" not in call.arguments:
+            common.require_no_foreign_builds(call, "PIP_CACHE_DIR", "wheels/*/*/*/*/*.whl")
+
     def destinations(self, call: Invocation) -> Iterable[Destination]:
         words = Words(call.arguments, ("--python", "--root"))
         found = common.named_destinations(call, "PIP_TARGET", "PIP_PREFIX")

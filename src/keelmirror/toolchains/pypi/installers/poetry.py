@@ -78,6 +78,10 @@ class Poetry(Installer, NeedsProxy):
     def network(self, call: Invocation) -> Network:
         return usual_network(call.env)
 
+    def check_start(self, call: Invocation) -> None:
+        if self.installs(call):
+            common.require_no_foreign_builds(call, "POETRY_CACHE_DIR", "artifacts/*/*/*/*/*.tar.*")
+
     def destinations(self, call: Invocation) -> Iterable[Destination]:
         found = environments_of(call) if {"self", "--lock"}.isdisjoint(call.arguments) else []
         later = project_of(call) / ".venv", _environments_folder(call, project_of(call))

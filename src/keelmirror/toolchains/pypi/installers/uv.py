@@ -153,6 +153,10 @@ class Uv(Installer, NeedsProxy):
             settings = uv_settings.UvSettings(call.env, words, cwd, project)
             if settings.has_proxy() and not settings.is_set("offline"):
                 raise past_its_shim("uv", "its settings name a proxy")
+            if not settings.is_set("offline"):
+                common.require_no_foreign_builds(
+                    call, "UV_CACHE_DIR", "sdists-v*/[pi][yn]*/**/*.whl"
+                )
 
     def _read(self, call: Invocation) -> tuple[int, Words, Path, Path | None]:
         """The place of its verb, its own words, its working folder, and its project's."""
