@@ -50,6 +50,12 @@ def run_in_background(pid: int) -> None:
         os.setpriority(os.PRIO_PROCESS, pid, os.getpriority(os.PRIO_PROCESS, 0) + BACKGROUND_NICE)
 
 
+def processor_time(pid: int) -> int:
+    """In clock ticks. Raises OSError once it has ended."""
+    with open(f"/proc/{pid}/stat", "rb") as file:
+        return sum(map(int, file.read().rpartition(b")")[2].split()[11:13]))
+
+
 def process_pool(most: int) -> "ProcessPoolExecutor":
     from concurrent.futures import ProcessPoolExecutor
     from multiprocessing import get_context

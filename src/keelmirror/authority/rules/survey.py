@@ -20,7 +20,7 @@ from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import BadAnswer, UsageError
-from keelmirror.node.process import run_in_background
+from keelmirror.node.process import processor_time, run_in_background
 from keelmirror.trust.restrictions import ReadAccess, name_of
 from keelmirror.verify.leaves import (
     Entry,
@@ -33,6 +33,7 @@ from keelmirror.verify.leaves import (
 )
 from keelmirror.wire.messages import decode, encode
 
+STALLED_SECONDS = 15  # without any computing, after which the rules do a process's work
 FEWEST = 5000  # targets that are worth starting a process for
 MOST_PROCESSES = 12
 BATCH = 2000
@@ -130,8 +131,20 @@ def _version(view: View, position: int, target: Target) -> PlainTarget | None:
 async def in_processes(
     folder: Path, texts: list[str], found: Callable[[list[PlainTarget]], None]
 ) -> None:
-    """What a process fails to read counts as not plain, so the rules meet the same trouble."""
+    """What a process fails to read counts as not plain, so the rules meet the same trouble.
+
+    While one computes, `found` gets empty lists: on busy cores its first answer can take minutes.
+    """
     batches = (_Batch(at, texts[at : at + BATCH]) for at in range(0, len(texts), BATCH))
+
+    async def watch(process: asyncio.subprocess.Process) -> None:
+        used, idle = None, 0
+        with suppress(OSError):  # it has ended
+            while idle < STALLED_SECONDS:
+                await asyncio.sleep(1)
+                idle = idle + 1 if used == (used := processor_time(process.pid)) else 0
+                found([])
+            process.kill()
 
     async def run() -> None:
         pipe = asyncio.subprocess.PIPE
@@ -141,12 +154,14 @@ async def in_processes(
             )
             run_in_background(process.pid)
             assert process.stdin and process.stdout
+            watching = asyncio.create_task(watch(process))
             try:
                 for batch in batches:
                     process.stdin.write(_sized(encode(batch)))
                     size = int.from_bytes(await process.stdout.readexactly(8))
                     found(decode(await process.stdout.readexactly(size), list[PlainTarget]))
             finally:
+                watching.cancel()
                 process.stdin.close()
 
     count = min(len(os.sched_getaffinity(0)), MOST_PROCESSES, len(texts) // FEWEST)
