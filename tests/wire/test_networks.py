@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager, suppress
 import pytest
 
 from keelmirror.trust import certificates
+from keelmirror.wire import proxies
 from keelmirror.wire.calls import HttpError
 from keelmirror.wire.http import Caller
 from tests.installers import test_socks
@@ -127,6 +128,16 @@ async def test_the_proxy_is_asked_behind_a_firewall_that_accepts(names, ask, mon
         monkeypatch.setattr(socket, "getaddrinfo", look_up)
         monkeypatch.setenv("HTTPS_PROXY", f"me:p%40ss@127.0.0.1:{port}")
         assert await ask() == b"ok" and len(heads) == 1
+
+
+async def test_the_proxies_of_later_commands_are_tried_too(names, ask, monkeypatch):
+    names.state = "down"
+    monkeypatch.setattr(proxies, "_others", {})
+    async with http_proxy() as (port, _):
+        monkeypatch.setenv("HTTPS_PROXY", f"me:old@127.0.0.1:{port}")
+        for password in ("p%40ss", "wrong"):
+            proxies.adopt({"HTTPS_PROXY": f"me:{password}@127.0.0.1:{port}"}.get)
+        assert await ask() == b"ok"
 
 
 async def test_a_failure_names_both_ways_and_no_password(names, ask, monkeypatch):

@@ -209,9 +209,8 @@ class Pool:
     async def _dial(self, url: str) -> PooledConnection:
         """Directly, and through the user's proxy too if that fails or is silent."""
         address = calls.address(url)
-        if address.scheme != "https" or not (
-            proxy := proxies.named_for(address.hostname or "", address.port or 443)
-        ):
+        named = proxies.named_for(address.hostname or "", address.port or 443)
+        if address.scheme != "https" or not named:
             return await self._dial_by(url, self._socket)
         settled, is_reached = asyncio.Event(), False
 
@@ -220,7 +219,7 @@ class Pool:
             sock, is_reached = await self._socket(url, host, port), True
             return sock
 
-        async def through_proxy(_: str, host: str, port: int) -> socket.socket:
+        async def through(proxy: str, _: str, host: str, port: int) -> socket.socket:
             if not self._is_proxied:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(NEXT_ADDRESS_SECONDS):
@@ -232,14 +231,15 @@ class Pool:
                     raise asyncio.CancelledError
             return await proxies.connect(proxy, host, port)
 
-        dials = [asyncio.create_task(self._dial_by(url, it)) for it in (directly, through_proxy)]
+        dials = [asyncio.create_task(self._dial_by(url, directly))]
+        dials += [asyncio.create_task(self._dial_by(url, partial(through, it))) for it in named]
         (direct := dials[0]).add_done_callback(lambda _: settled.set())
         left = set(dials)
         try:
             while left:  # only a handshake wins, since a proxy may answer for any host
                 done, left = await asyncio.wait(left, return_when=asyncio.FIRST_COMPLETED)
                 for dial in (it for it in done if not (it.cancelled() or it.exception())):
-                    self._is_proxied = dial is dials[1]
+                    self._is_proxied = dial is not direct
                     dials.remove(dial)
                     return dial.result()
             raise ConnectionError(

@@ -7,6 +7,7 @@ import asyncio
 import os
 import socket
 from base64 import b64encode
+from collections.abc import Callable
 from urllib.parse import SplitResult, unquote, urlsplit
 
 from keelmirror.errors import BadAnswer
@@ -16,21 +17,33 @@ from keelmirror.wire.no_proxy import is_exempt
 from keelmirror.wire.replies import Reply
 
 _VARIABLES = "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"  # in curl's order
+_KEPT = 3
+_others: dict[tuple[str, str], None] = {}  # the latest commands' settings, the oldest first
 
 
-def named_for(host: str, port: int) -> str:
-    """The URL of the proxy that the environment names for TLS with a host, if any."""
-    proxy = next(filter(None, map(os.environ.get, _VARIABLES)), "")
-    if not proxy or calls.is_loopback(host):
-        return ""
-    exempt = os.environ.get("no_proxy", os.environ.get("NO_PROXY", ""))
-    return (
-        ""
-        if is_exempt(f"{host}:{port}", exempt)
-        else proxy
-        if "://" in proxy
-        else f"http://{proxy}"
-    )
+def _settings(value: Callable[[str], str | None]) -> tuple[str, str]:
+    """The proxy, and the hosts that are exempt from it."""
+    exempt = value("no_proxy")
+    exempt = value("NO_PROXY") if exempt is None else exempt
+    return next(filter(None, map(value, _VARIABLES)), ""), exempt or ""
+
+
+def adopt(value: Callable[[str], str | None]) -> None:
+    """For the agent, whose own variables are only those of the command that started it."""
+    if (settings := _settings(value))[0]:
+        _others.pop(settings, None)
+        _others[settings] = None
+        while len(_others) > _KEPT:
+            del _others[next(iter(_others))]
+
+
+def named_for(host: str, port: int) -> list[str]:
+    """The URLs of the proxies for TLS with a host."""
+    named = (it for it in (*_others, _settings(os.environ.get)) if it[0])
+    usable = [it for it, exempt in named if not is_exempt(f"{host}:{port}", exempt)]
+    if not usable or calls.is_loopback(host):
+        return []
+    return [*dict.fromkeys(it if "://" in it else f"http://{it}" for it in usable)]
 
 
 def authorization(proxy: SplitResult) -> bytes:

@@ -50,8 +50,9 @@ from keelmirror.toolchains.installers.installer import (
     AgentAccess,
     Invocation,
     Plan,
+    own_value,
 )
-from keelmirror.wire import identity
+from keelmirror.wire import identity, proxies
 
 _MAX_MESSAGE = 32 << 20
 _SETUP_PATIENCE = 0.5  # a shell must open without a network
@@ -271,6 +272,7 @@ class LaunchServer:
         own = trigger.lifted(request.env)
         env = environment.baseline(own, self._access, caches, Path(request.cwd))
         self._guard.commands.latest = environment.changed(env, {COMMAND: None})
+        proxies.adopt(lambda name: own_value(env, name))
         if command.launcher:
             return await self._launch(request, service, command, env)
         return await self._shell(request, service, env)
