@@ -141,6 +141,6 @@ def test_a_blob_larger_than_the_budget_stays_until_the_next_arrives(tmp_path):
 
 def test_a_cache_leaves_its_reserve_of_the_disk_free(tmp_path):
     whole_disk = shutil.disk_usage(tmp_path).total
-    store = BlobStore(tmp_path, durable=False, budget=16 << 20, reserve=whole_disk)
+    store = BlobStore(tmp_path, durable=False, budget=16 << 20, reserve=lambda: whole_disk)
     store.put_many(blobs(100, 100_000))
     assert 0 < store.usage().bytes < 2 << 20  # only the newest pack

@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, Mock
 
 from keelmirror.blobs.store import BlobStore
 from keelmirror.mirror.fill import repair
+from keelmirror.mirror.worker import open_blobs
 from tests.support.cluster import eventually
 from tests.support.mirrors import contents, files
 from tests.support.peers import reconfigure
@@ -38,7 +39,7 @@ async def test_an_idle_worker_lets_go_of_evicted_packs(start):
 
 
 async def test_repair_copies_no_more_than_the_disk_has_room_for(tmp_path, monkeypatch):
-    store = BlobStore(tmp_path, durable=False, budget=100 << 30, reserve=1000)
+    store = BlobStore(tmp_path, durable=False, budget=100 << 30, reserve=lambda: 1000)
     guarded = Mock(store=store, size=lambda *_: 1000)
     guarded.signed_catalog.config.cache_bytes = 100 << 30
     monkeypatch.setattr("os.statvfs", lambda _: SimpleNamespace(f_bavail=11_500, f_frsize=1))
@@ -46,3 +47,16 @@ async def test_repair_copies_no_more_than_the_disk_has_room_for(tmp_path, monkey
     await repair._take(guarded, Mock(), "partner", [bytes([it]) * 32 for it in range(100)])
     assert len(copy.call_args.args[2]) == 7
     store.close()
+
+
+def test_the_cache_leaves_room_for_a_second_catalog(tmp_path, monkeypatch):
+    with (data := tmp_path / "data.mdb").open("wb") as file:
+        file.truncate(40 << 20)
+    disk = SimpleNamespace(f_bavail=60, f_bfree=60, f_blocks=100, f_frsize=1 << 20)
+    monkeypatch.setattr("os.statvfs", lambda _: disk)
+    for tuning in ("sys.setswitchinterval", "gc.set_threshold"):
+        monkeypatch.setattr(tuning, Mock())
+    config = SimpleNamespace(dir=tmp_path, cache_bytes=100 << 30)
+    guarded = open_blobs(SimpleNamespace(config=config, catalog=SimpleNamespace(data=data)))
+    assert 0 < guarded.store.capacity(0) < 20 << 20
+    guarded.close()

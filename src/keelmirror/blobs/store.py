@@ -82,7 +82,7 @@ class BlobStore:
         *,
         durable: bool,
         budget: int | None = None,
-        reserve: int = 0,
+        reserve: Callable[[], int] | None = None,
         patience: float | None = None,
     ) -> None:
         self.folder = folder
@@ -211,7 +211,11 @@ class BlobStore:
         """The bytes that a cache of this weight may have, by its budget and its disk."""
         assert self._budget is not None
         with naming_disk_trouble(self.folder):
-            return min(self._budget, self._disk_room(weight)) if self._reserve else self._budget
+            return (
+                min(self._budget, self._disk_room(weight, self._reserve))
+                if self._reserve
+                else self._budget
+            )
 
     def own_file(self, digest: bytes) -> str:
         """Where a large blob is if it is here."""
@@ -498,11 +502,11 @@ class BlobStore:
                 return
             self._evict_pack(index, queue[0], packs)
 
-    def _disk_room(self, weight: int) -> int:
+    def _disk_room(self, weight: int, reserve: Callable[[], int]) -> int:
         # Not measured each time: an evicted pack's space returns only when its views have gone.
         if time.monotonic() > self._room_until:
             disk = os.statvfs(self.folder if self._state.index else self.folder.parent)
-            self._room = weight + disk.f_bavail * disk.f_frsize - self._reserve
+            self._room = weight + disk.f_bavail * disk.f_frsize - reserve()
             self._room_until = time.monotonic() + ROOM_SECONDS
         return max(self._room, 0)
 

@@ -51,7 +51,12 @@ def open_blobs(signed_catalog: SignedCatalog) -> GuardedBlobStore:
     gc.set_threshold(YOUNG_OBJECTS)
     config = signed_catalog.config
     # A cache that filled the disk would keep the catalog from taking the next revocation.
-    reserve = min(RESERVE_BYTES, shutil.disk_usage(config.dir).total // 10)
+    least = min(RESERVE_BYTES, shutil.disk_usage(config.dir).total // 10)
+
+    def reserve() -> int:
+        """After a restore, a second catalog has to fit beside the first."""
+        return max(least, signed_catalog.catalog.data.stat().st_size * 5 // 4)
+
     folder = Path(config.dir) / "blobs"
     store = BlobStore(folder, durable=False, budget=config.cache_bytes, reserve=reserve)
     return GuardedBlobStore(signed_catalog, store)

@@ -72,7 +72,7 @@ class Cache:
             home / "blobs",
             durable=False,
             budget=max(budget.for_files(), 1),
-            reserve=budget.reserve,
+            reserve=lambda: budget.reserve,
             patience=_LOCK_SECONDS,
         )
         self.ahead = FetchedAhead()
