@@ -51,14 +51,16 @@ def open_blobs(signed_catalog: SignedCatalog) -> GuardedBlobStore:
     gc.set_threshold(YOUNG_OBJECTS)
     config = signed_catalog.config
     # A cache that filled the disk would keep the catalog from taking the next revocation.
-    least = min(RESERVE_BYTES, shutil.disk_usage(config.dir).total // 10)
+    disk = shutil.disk_usage(config.dir).total
+    least = min(RESERVE_BYTES, disk // 10)
 
     def reserve() -> int:
         """After a restore, a second catalog has to fit beside the first."""
         return max(least, signed_catalog.catalog.data.stat().st_size * 5 // 4)
 
     folder = Path(config.dir) / "blobs"
-    store = BlobStore(folder, durable=False, budget=config.cache_bytes, reserve=reserve)
+    budget = min(config.cache_bytes, disk)  # which sizes the packs, of which the newest stays
+    store = BlobStore(folder, durable=False, budget=budget, reserve=reserve)
     return GuardedBlobStore(signed_catalog, store)
 
 
