@@ -324,3 +324,17 @@ def test_an_image_that_is_tagged_after_it_was_chosen_is_not_pruned(tmp_path, sam
     else:
         history.write(*ops)
     assert [file_of(history, it).is_stored for it in images] == [False, True]
+
+
+def test_what_one_history_has_pruned_comes_back_if_the_other_has_tagged_it(tmp_path):
+    history, tagged, other = History(tmp_path / "catalog"), image(layer()), image(layer())
+    package = upload("lib", "1.0.0", ecosystem="npm", filename="lib-1.0.0.tgz").entry
+    history.write(Publish(package))
+    push(history, "a", tagged), push(history, "a", other)
+    mirror = history.copy("mirror")
+    mirror.write(Tag("oci", "a", "prod", tagged.digest), Tag("npm", "lib", "lts", "1.0.0"))
+    targets = f"pkg:oci/a@{tagged.digest}", f"pkg:oci/a@{other.digest}", "pkg:npm/lib@1.0.0"
+    history.write(*(Delete(it, 1, history.version, prunes=True) for it in targets))
+    for merged in (history.joined(mirror, "one"), mirror.joined(history, "two")):
+        assert check_images(merged, tagged.everything + other.everything) == {*tagged.everything}
+        assert merged.verdict("pkg:npm/lib@1.0.0").state is State.ALLOWED

@@ -24,6 +24,7 @@ from keelmirror.verify.leaves import (
 
 MANIFEST, BLOB = "manifest", "blob"
 _DIGEST = re.compile("sha256:([0-9a-f]{64})")
+SIGNATURE_TAG = re.compile(r"sha256-([0-9a-f]{64})(\.\w+)?")  # with the image that it is about
 
 
 class Kind(StrEnum):

@@ -49,6 +49,7 @@ from keelmirror.authority.rules.unshared import (
 from keelmirror.authority.serving.counting import blobs_named
 from keelmirror.catalog.view import View
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX
+from keelmirror.ecosystems.linked import SIGNATURE_TAG
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.trust.policy import SIGN_IN_SETTING
 from keelmirror.verify.leaves import (
@@ -147,7 +148,14 @@ class Merge:
 
     def stages(self) -> list[Iterator[Edit]]:
         """Each is planned as it is read, so save all the steps of one before reading the next."""
-        stages = self._leaves, self._parts, self._decided_files, self._judging, self._audit_log
+        stages = (
+            self._leaves,
+            self._tagged,
+            self._parts,
+            self._decided_files,
+            self._judging,
+            self._audit_log,
+        )
         first = chain(self._sources(), self._unseen_versions(), self._unseen_holds())
         first = chain(self._format(), first)
         return [chain(first, self._unread_variants()), *(stage() for stage in stages)]
@@ -302,6 +310,19 @@ class Merge:
                 twins = [it for _, it in other.entries_of(entry.digest)]
                 yield Edit(partial(_spare, at, entry, twins, reason, self._merged))
 
+    def _tagged(self) -> Iterator[Edit]:
+        """What one history has pruned comes back if the other has given it a tag."""
+        with self._ours() as view:
+            for project, _ in deleting.unfreed_projects(view):
+                rows = [
+                    (key, it) for key, it in view.leaves(project.prefix) if project.includes(it)
+                ]
+                tags = [it for _, leaf in rows for it in _tags_in(leaf)]
+                tagged = {version for tag, version in tags if not SIGNATURE_TAG.fullmatch(tag)}
+                for key, it in rows:
+                    if type(it) is Entry and it.state is State.DELETED and it.version in tagged:
+                        yield Edit(partial(deleting.unprune, key=key, like=it))
+
     def _parts(self) -> Iterator[Edit]:
         """Which blobs are needed is known only once both histories' manifests are together."""
         with self._ours() as view:
@@ -333,6 +354,13 @@ class Merge:
             for event in self._theirs.plan.view.at(key):
                 assert isinstance(event, AuditEvent)
                 yield Edit(partial(_take_line, key, event, self._merged))
+
+
+def _tags_in(leaf: Leaf) -> list[tuple[str, str]]:
+    """Each with the version that it points to."""
+    if type(leaf) is Release and leaf.links and leaf.links.points_to:
+        return [(leaf.version, leaf.links.points_to)]
+    return [*leaf.tags.items()] if type(leaf) is Project else []
 
 
 def _judge_again(denied: tuple[str, ...], plan: Overlay) -> None:

@@ -169,7 +169,8 @@ def is_pruned_copy(entry: Entry) -> bool:
 
 def unprune(plan: Overlay, key: bytes, like: Entry) -> None:
     plan.files += 1
-    if (entry := plan.find(key, like)) and entry.is_kept and is_pruned_copy(entry):
+    entry = plan.find(key, like)
+    if entry and entry.is_kept and entry.deletion and entry.deletion.pruned:
         restore(plan, key, entry)
 
 

@@ -3,7 +3,6 @@
 The leader looks again as it saves, for what may have changed since: see `rules.deleting`.
 """
 
-import re
 import sys
 import time
 from collections import defaultdict
@@ -19,7 +18,14 @@ from keelmirror.blobs.store import BlobStore
 from keelmirror.catalog.store import Catalog
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems import ecosystem
-from keelmirror.ecosystems.linked import BLOB, digest_in, is_linked, is_tag, version_of
+from keelmirror.ecosystems.linked import (
+    BLOB,
+    SIGNATURE_TAG,
+    digest_in,
+    is_linked,
+    is_tag,
+    version_of,
+)
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.versions import ProjectVersions, Version, is_removed
 from keelmirror.node.bundled import inside
@@ -83,7 +89,7 @@ class _Project(ProjectVersions):
         """Manifests whose only tags say which other one they are about, each with that one."""
         found, others = {}, set()
         for tag, version in self.all.items() if is_linked(self.project) else ():
-            about = re.fullmatch(r"sha256-([0-9a-f]{64})(\.\w+)?", tag)
+            about = SIGNATURE_TAG.fullmatch(tag)
             subject = self.all.get(f"sha256:{about[1]}") if about else None
             if subject and subject.files and version.links.points_to in self.all:
                 found[version.links.points_to] = subject.files[0].version
