@@ -327,7 +327,7 @@ def test_a_maven_without_keels_extension_takes_no_unlisted_parent(java):
         maven.write(java.project / "pom.xml", maven.pom("app:1", parent + named))
         line = f"{java.folder}/bin/mvn -B -s ~/none.xml validate"
         java.plain("sh", "-c", line)
-        own = maven.jar(java.user / "own.jar", {"own": ""})
+        own = maven.jar(java.user / "keel-maven.jar", {"own": ""})  # so no launcher adds keel's
         said = java.run("sh", "-c", f"{line} -Dmaven.ext.class.path={own}", code=5).stderr
     assert "the catalog allows no such file" in said
 

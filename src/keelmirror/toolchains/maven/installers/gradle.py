@@ -40,7 +40,6 @@ _FETCHED = "wrapper", "jdks", "keel-repositories", "CACHEDIR.TAG", "gc.propertie
 # What it has parsed out of POMs, and its daemons, which end without their register once idle.
 _DERIVED = (
     "caches/modules-*/metadata-*/descriptors/*/*/*/*/*",
-    "caches/modules-*/files-*/*/*/*SNAPSHOT",  # it reads old builds to get a new one
     "daemon/**/registry.bin",
 )
 

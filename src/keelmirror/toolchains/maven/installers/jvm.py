@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
 CACHE = "KEEL_JVM_CACHE"
 LAST_OPTIONS = "_JAVA_OPTIONS"  # which count after those of the command line
-_START, _END = "-Dkeel.options=start", "-Dkeel.options=end"
+START, _END = "-Dkeel.options=start", "-Dkeel.options=end"
 STORE = "javax.net.ssl.trustStore"
 _VALUE = r"""(?:"([^"]*)|'([^']*)|([^\s"']*))"""
 
@@ -82,8 +82,8 @@ def _java_path(env: Mapping[str, str]) -> str:
 
 def with_options(own: str, options: Sequence[str]) -> str:
     """After the user's, so that they count, and instead of those of an outer `keel run`."""
-    before, _, rest = own.partition(_START)
-    words = before.strip(), rest.partition(_END)[2].strip(), _START, *options, _END
+    before, _, rest = own.partition(START)
+    words = before.strip(), rest.partition(_END)[2].strip(), START, *options, _END
     return " ".join(filter(None, words))
 
 

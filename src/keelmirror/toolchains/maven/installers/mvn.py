@@ -12,6 +12,7 @@ from keelmirror.toolchains.installers.installer import (
     Invocation,
     Plan,
     past_its_shim,
+    unsafe,
     without_spaces,
 )
 from keelmirror.toolchains.maven.installers import jvm
@@ -31,6 +32,7 @@ _RESOLVER = {
 }
 EXTENSION = Path(__file__).with_name("extension") / "keel-maven.jar"
 _EXTENSIONS = "maven.ext.class.path"
+_MAIN_CLASSES = ".classworlds.launcher.Launcher", ".MavenWrapperMain"
 
 
 class Mvn(jvm.JvmInstaller):
@@ -65,28 +67,34 @@ class Mvn(jvm.JvmInstaller):
         return bool(re.fullmatch(r"Apache-Maven(/.*)?", user_agent))
 
     def check_start(self, call: Invocation) -> None:
-        """A proxy would lead it past the catalog. Of its lists of extensions, the last counts."""
-        if not self.installs(call):
+        """A proxy would lead it past the catalog. Without keel's extension, a build that is up to
+        date opens no jar, and so passes for a stopped one.
+        """
+        if not (self.installs(call) and self.is_running(call)):
             return
-        lists = [it for it in call.arguments if it.startswith(f"-D{_EXTENSIONS}=")]
-        is_ours = lists and EXTENSION.name in lists[-1]
-        if is_ours and {*_extensions_in(lists)} != {*_extensions_in(lists[-1:])}:
-            raise past_its_shim("Maven", f"it has a {_EXTENSIONS} of its own")
-        if self.is_running(call) and _build(call).has_proxy():
+        if (build := _build(call)).has_proxy():
             raise past_its_shim("Maven", "its settings name a proxy")
+        # A plug-in may pass Maven's properties on to a JVM that is no Maven.
+        if any(it.endswith(_MAIN_CLASSES) for it in call.arguments):
+            if not (lists := _lists_in(build.options)):
+                step = "start it as `mvn`, and let no mavenrc replace MAVEN_DEBUG_OPTS"
+                raise unsafe("this Maven", "its JVM has lost keel's options", step)
+            if not _loads_all(lists):
+                raise past_its_shim("Maven", f"it has a {_EXTENSIONS} of its own")
 
     def needs_launcher(self, call: Invocation) -> bool:
-        """Its script, where `check_start` would refuse the JVM."""
+        """Its script, where `check_start` would refuse the JVM. Old wrappers pass on only
+        MAVEN_OPTS.
+        """
         if self.is_running(call):
             return False
-        extensions = _extensions_in((build := _build(call)).jvm_words)
-        last = call.env.get("MAVEN_DEBUG_OPTS", "")
-        return build.has_proxy() or any(it not in last for it in extensions)
+        build, is_replaced = _build(call), jvm.START not in call.env.get("MAVEN_OPTS", "")
+        return is_replaced or build.has_proxy() or not _loads_all(_lists_in(build.options))
 
     def plan(self, call: Invocation, access: AgentAccess, cache: Path) -> Plan:
         plan = (build := _build(call)).plan(access)
         own = " ".join([*build.words, call.env.get(jvm.LAST_OPTIONS, "")])
-        properties = _properties(call.env, access, [*build.jvm_words, *build.words])
+        properties = _properties(call.env, access, build.options)
         # An argument counts before any option. Tests are given those too, so there are no more.
         stated = (
             f"-D{name}={it}" for name, it in properties.items() if " " in it or f"{name}=" in own
@@ -109,6 +117,16 @@ def _properties(
     downloads = Path(env[jvm.CACHE], "downloads").as_uri()
     ours = {_EXTENSIONS: ":".join(dict.fromkeys(extensions)), "keel.downloads": downloads}
     return jvm.properties(env, access) | _RESOLVER | ours
+
+
+def _lists_in(words: Iterable[str]) -> list[str]:
+    return [it for it in words if f"{_EXTENSIONS}=" in it]
+
+
+def _loads_all(lists: list[str]) -> bool:
+    """Only the last list counts, so that must have keel's extension and all of the user's."""
+    is_ours = bool(lists) and EXTENSION.name in lists[-1]
+    return is_ours and {*_extensions_in(lists)} == {*_extensions_in(lists[-1:])}
 
 
 def _extensions_in(words: Iterable[str]) -> list[str]:

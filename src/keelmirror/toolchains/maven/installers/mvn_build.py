@@ -31,9 +31,11 @@ class Build:
         self._start = call.cwd / jvm.take_option(self.words, "-f", "--file")[0]
         folders = [it for it in (self._start, *self._start.parents) if it.is_dir()]
         self._top = top = next((it for it in folders if (it / ".mvn").is_dir()), folders[0])
+        self._configured: list[str] = []
         with suppress(*READ_ERRORS):
             lines = read_text(top / ".mvn/maven.config").replace('"', "").splitlines()
-            self.words += (it for each in lines if not each.startswith("#") for it in each.split())
+            self._configured += (it for each in lines if each[:1] != "#" for it in each.split())
+        self.words += self._configured
         defined = (it[2:].partition("=") for it in reversed(self.words) if it.startswith("-D"))
         roots = "maven.multiModuleProjectDirectory", "session.rootDirectory"
         self._given = {
@@ -85,12 +87,22 @@ class Build:
         return any(map(_names_proxy, self._settings.values()))
 
     @property
-    def jvm_words(self) -> list[str]:
-        """The options that only the project, and only the last variable, give to its JVM."""
-        words = self._call.env.get(jvm.LAST_OPTIONS, "").split()
-        with suppress(*READ_ERRORS):
-            words += read_text(self._top / ".mvn/jvm.config").split()
-        return words
+    def options(self) -> list[str]:
+        """Its JVM's and its own. Of two values for a property, the later counts."""
+
+        def given(*names: str) -> list[str]:
+            return [it for name in names for it in self._call.env.get(name, "").split()]
+
+        first, arguments = given("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"), [*self._call.arguments]
+        if self._call.name == "java":
+            main = next((at for at, it in enumerate(arguments) if it.startswith("org.")), 0)
+            first, arguments = first + arguments[:main], arguments[main:]
+        else:
+            with suppress(*READ_ERRORS):
+                first += read_text(self._top / ".mvn/jvm.config").split()
+            first += given("MAVEN_OPTS", "MAVEN_DEBUG_OPTS")
+            arguments = given("MAVEN_ARGS") + arguments
+        return [*first, *given(jvm.LAST_OPTIONS), *self._configured, *arguments]
 
     def plan(self, access: AgentAccess) -> jvm.JvmPlan:
         plan, arguments = jvm.JvmPlan(wanted=Wanted(projects=self._models)), [*self._call.arguments]
