@@ -63,11 +63,13 @@ def test_an_install_admits_only_what_is_locked(site, upstream, tmp_path, command
         digest = hashlib.sha512((own := npm_tarball(tmp_path, name, **OURS)).read_bytes()).digest()
         top = {"dependencies": {name: "1.0.0"}}
         locked = {"version": "1.0.0", "integrity": f"sha512-{base64.b64encode(digest).decode()}"}
+        locked["resolved"] = f"{upstream.url}/npm/{name}/-/{name}-1.0.0.tgz"
         lock = {"lockfileVersion": 3, "packages": {"": top, f"node_modules/{name}": locked}}
         (project / "package.json").write_text(json.dumps(top))
         (project / "package-lock.json").write_text(json.dumps(lock))
         words = ("install",) if command == "install" else ("run", "--", "npm", "ci")
     options = {"cwd": project, "env": {"PATH": js_path(tmp_path / "js"), "HOME": str(tmp_path)}}
+    options["env"]["npm_config_registry"] = f"{upstream.url}/npm/"
     failed = site.keel(*words, code=None, **options)
     assert failed.returncode and (command != "install" or "lockfile's hash" in failed.stderr)
     site.keel("publish", own)

@@ -195,8 +195,9 @@ def test_a_name_is_decided_by_all_of_a_large_folder(make_site, tmp_path):
     public(site := make_site(refresh=3600))
     wheel(tmp_path / "a", "lib", "0.2"), wheel(tmp_path / "z", "lib", "0.1+g1a2b")
     for number in range(1000):
-        wheel(tmp_path / "m", "filler", f"1.{number}")
-    assert site.keel("import", "--json", "--beside-upstream", tmp_path).json["imported"] == 1002
+        wheel(tmp_path / "m", f"filler{number % 200}", f"1.{number}")
+    said = site.keel("import", "--json", "--beside-upstream", tmp_path).json
+    assert said["imported"] == 1002 and not [it for it in said["notes"] if "not compared" in it]
     site.fetch("pkg:pypi/lib@2.0", code=5)
 
 

@@ -24,7 +24,7 @@ from keelmirror.errors import Refused, Rejected
 from keelmirror.intake.work import Flights
 
 REMEMBERED_SECONDS = 60
-AT_ONCE = 200  # well below the queries that intake lets wait
+AT_ONCE = 24  # well below the queries that a mirror lets wait
 
 
 class Place(NamedTuple):

@@ -12,6 +12,7 @@ from keelmirror.intake.registry import Registry
 from keelmirror.intake.work import Flights
 
 KEPT_SECONDS = 60.0
+SLOW_SECONDS = 5
 NAMES_A_SECOND = 10_000  # so a short list is read again at once for a name that it lacked
 
 
@@ -31,10 +32,12 @@ class NameList:
         return project in self._names if self._names else None
 
     async def _read(self) -> None:
+        began = time.monotonic()
         if (listed := await self._registry.names()) is None:
             await self._page(self._registry.protocol.WITNESS)
+        is_costly = listed is None or time.monotonic() - began > SLOW_SECONDS
         self._names = await asyncio.to_thread(_normal, self._registry.ecosystem, listed or ())
-        seconds = len(self._names) / NAMES_A_SECOND if listed is not None else KEPT_SECONDS
+        seconds = KEPT_SECONDS if is_costly else len(self._names) / NAMES_A_SECOND
         self._until = time.monotonic() + min(seconds, KEPT_SECONDS)
 
 
