@@ -357,3 +357,11 @@ def test_a_machine_that_ends_with_its_command_is_on_record(shared_cluster, liar,
         trial.keel(*words, cwd=lock(trial.project / "app", tarball))
         # On a busy machine the wait may run out, which leaves the report in the outbox.
         assert any(tmp_path.glob("**/reports/[0-9a-f]*")) or confirmed
+
+
+def test_with_no_node_in_reach_each_form_of_the_question_is_unavailable(make_cluster):
+    (cluster := make_cluster(authorities=1, mirrors=1)).kill(*cluster.names())
+    for words in ([], ["--after-stop"]):
+        assert (
+            answer(cluster, *words, "pkg:npm/any", "--timeout=3", code=6)["error"] == "unavailable"
+        )

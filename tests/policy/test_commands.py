@@ -64,7 +64,9 @@ def test_a_denied_licence_is_refused_at_its_first_fetch(site):
     site.fetch(licensed(site, "either", "MIT OR AGPL-3.0-only"), f"pkg:maven/{GROUP}/plain@1.0.0")
     # No later version had to hold them: they were never saved as allowed.
     assert site.keel("log", "pkg:pypi/copyleft", "--action", "hold", "--json").json["events"] == []
-    assert "deny-licenses" in site.npm(site.folder(), "install", "both@1.0.0", code=1).output
+    assert "deny-licenses" in site.npm(site.folder(), "install", "both@1.0.0", code=3).output
+    ((folder := site.folder()) / "package.json").write_text('{"dependencies": {"both": "1.0.0"}}')
+    assert "deny-licenses" in site.npm(folder, "install", code=3).output
 
 
 @pytest.mark.option("policy apply --dry-run", "policy apply --json", "policy apply --yes")

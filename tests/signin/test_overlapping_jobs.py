@@ -94,14 +94,13 @@ async def test_a_long_job_on_github_renews_its_identity_after_many_later_jobs(co
                 await asyncio.sleep(0.1)
 
 
-@pytest.mark.parametrize("order", [("pay", "web"), ("web", "pay")])
-def test_a_job_has_none_of_the_rights_of_the_one_whose_identity_it_replaces(company, trial, order):
+def test_a_job_has_none_of_the_rights_of_the_one_whose_identity_it_replaces(company, trial):
     rule = READERS.replace("repository_owner", "repository").replace('"acme"', '"acme/pay"')
     company.set_rules("", RULES + READERS + rule + f'read = ["pypi/{trial.name}"]\n')
     company.cluster.keel("restrict", f"pypi/{trial.name}", "--dir", company.cluster.folder)
     env = job(company, trial, "runner")
-    for name in order:
+    for turn, name in enumerate(("web", "pay", "web", "pay", "web")):
         (trial.folder / "runner").write_text(identity(company, repository=f"acme/{name}"))
-        script = f"{INSTALL}-{name} {trial.name}"
+        script = f"{INSTALL}-{turn} {trial.name}"
         trial.run("sh", "-c", script, env=env, code=0 if name == "pay" else 3)
-        assert (trial.project / f"lib-{name}" / trial.name).exists() == (name == "pay")
+        assert (trial.project / f"lib-{turn}" / trial.name).exists() == (name == "pay")

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from keelmirror.config import ClientConfig, Peer
 from keelmirror.ecosystems.targets import Target, parse_target
-from keelmirror.errors import BadAnswer, KeelError
+from keelmirror.errors import BadAnswer, Cause, KeelError, Refusal, Refused
 from keelmirror.incident.queries import ANSWER_BYTES, ask_who, current_mirrors, read_bundlers
 from keelmirror.incident.stop_times import StoppedTime, stopped_times
 from keelmirror.incident.who import BUNDLERS_SECONDS, Row, bundler_fields, coverage_of
@@ -110,7 +110,13 @@ async def find_installs(
     after_stop: bool = False,
 ) -> InstallAnswer:
     """As `find_fetchers`. With `after_stop` there is a row for each install."""
-    stops, doubt = await stopped_times(config, given, timeout) if after_stop else ([], "")
+    try:
+        stops, doubt = await stopped_times(config, given, timeout) if after_stop else ([], "")
+    except KeelError as error:
+        if type(error) is not KeelError:
+            raise
+        why = Cause.UNAVAILABLE, "unavailable", str(error), "look at `keel status`"
+        raise Refused([Refusal("the question", *why)]) from None
     unread = [f"later stops may be missing: {doubt}"] * bool(doubt)
     carried = [*dict.fromkeys(it.target.release for it in stops)] if after_stop else given
     (asked, unasked, doubt), bundlers = await asyncio.gather(

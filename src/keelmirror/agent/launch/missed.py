@@ -1,10 +1,13 @@
-"""Whether a Python installer has failed for want of a stopped release that a listing left out."""
+"""Whether an installer has failed for want of a stopped release that a listing left out."""
 
 from contextlib import suppress
 
 from keelmirror.agent.base.withheld import Withheld
 from keelmirror.agent.state.commands import Command
 from keelmirror.agent.state.service import Service
+from keelmirror.client.freshness.refusals import is_policys
+from keelmirror.ecosystems.npm.document import parse_json
+from keelmirror.ecosystems.pins import READ_ERRORS, read_text
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, KeelError, Refusal
 
@@ -31,6 +34,8 @@ def _is_pips_install(command: Command) -> bool:
 
 def was_missed(left_out: Refusal, withheld: Withheld, command: Command) -> bool:
     """pip tries the versions that a requirement admits, so it has if it found none to try."""
+    if is_policys(left_out) and left_out.package.startswith("pkg:npm/"):
+        return _is_pinned_for_npm(parse_target(left_out.package), command)
     if left_out.cause is not Cause.REVOKED or not left_out.package.startswith("pkg:pypi/"):
         return False
     release, pid = parse_target(left_out.package), command.process.pid
@@ -43,6 +48,19 @@ def was_missed(left_out: Refusal, withheld: Withheld, command: Command) -> bool:
         return False
     tried = withheld.served_versions(release.whole, pid)
     return not tried or any(_admits_only(it, release, tried) for it in withheld.requirements(pid))
+
+
+def _is_pinned_for_npm(release: Target, command: Command) -> bool:
+    """By an install's arguments, or else as a dependency in its package.json."""
+    if not (command.installs and (call := command.call)):
+        return False
+    if named := [it for it in call.arguments if it.startswith(f"{release.project}@")]:
+        return f"{release.project}@{release.version}" in named
+    with suppress(*READ_ERRORS):
+        manifest = parse_json(read_text(call.cwd / "package.json").encode())
+        needed = (manifest.get(it) for it in ("dependencies", "devDependencies"))
+        return any(type(it) is dict and it.get(release.project) == release.version for it in needed)
+    return False
 
 
 def _admits_only(requirement: str, release: Target, others: list[str]) -> bool:
