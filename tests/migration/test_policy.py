@@ -3,7 +3,7 @@
 from tests.migration.upgrading import answer, old_cluster
 from tests.policy.test_commands import CRITICAL, vulnerable
 from tests.support.cluster import eventually
-from tests.support.upstream import advisory
+from tests.support.upstream import Said, advisory
 
 
 def test_it_waits_for_the_new_format_and_malware_does_not(tmp_path_factory, previous, tmp_path):
@@ -26,6 +26,7 @@ def test_it_waits_for_the_new_format_and_malware_does_not(tmp_path_factory, prev
             assert "keel admin finish-upgrade" in site.new.keel(*words, code=1).stderr
         assert answer(site.old, flawed).state == "allowed"
 
+        site.upstream.twists["/feed.json"] = lambda _: Said(503)  # what it has read must do
         site.finish_anyway()
         site.new.keel("policy", "apply", policy, "--yes")
         eventually(lambda: answer(site.new, flawed).state == "held")  # and with no grace
