@@ -1,4 +1,4 @@
-"""Open bugs of machines that are paused, or restored with their memory."""
+"""Open bugs of replicas, mirrors and signers."""
 
 import time
 
@@ -6,9 +6,12 @@ import pytest
 
 from tests.consensus.director import Director
 from tests.consensus.test_missed_time import forgotten_write
+from tests.support import authority
+from tests.support.cluster import eventually
 from tests.support.faults import WrongClock, valve_to
 from tests.support.known_bugs import expect_fixed
 from tests.support.packages import wheel
+from tests.support.slow_link import slow_link
 
 MAX_AGE = 20
 
@@ -56,3 +59,22 @@ def test_writes_go_on_after_a_machines_pause_while_another_replica_is_down():
     world.nodes[1].booted -= 2000  # its timer has gone on, and its machine has not
     world.run(5000)
     expect_fixed(world.run(60_000, world.ready_leader), "no replica leads")
+
+
+@pytest.mark.known_bug("authority-healthy-follower-warns-of-bad-disk")
+def test_a_follower_that_fetches_a_new_file_does_not_call_its_disk_bad(make_cluster):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    late, *others = sorted(cluster.names("authority"), key=cluster.leader().__eq__)
+    with slow_link(cluster.url(others[0])) as one, slow_link(cluster.url(others[1])) as other:
+        cluster.detour(late, dict(zip(others, (one.url, other.url), strict=True)))
+        authority.healthy(cluster, late)
+        one.rate = other.rate = 1 << 20
+        version = authority.publish(cluster, [authority.upload("big", size=10 << 20)]).version
+        warnings = set()
+
+        def is_whole():
+            warnings.update((status := authority.status(cluster, late)).get("warnings", ()))
+            return status.get("whole", 0) >= version
+
+        eventually(is_whole, 300)
+    expect_fixed(not any("bad disk" in it for it in warnings), warnings)
