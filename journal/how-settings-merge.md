@@ -19,6 +19,9 @@ To merge by prefix or by rule takes a common base, which no catalog stores. The 
 | A date on each part | A new stored format, and nothing for values that 0.6.0 has saved |
 | **A part goes to one history only if the other is known never to have touched it** | Chosen. Otherwise the stricter stands |
 
+We first let any such part win. A tester then restricted a prefix again after a restore, and an older lifting opened it: stating what is so already changes nothing, and still counts.
+So a part is loosened only by a change that is later than all the other history's commands. While a node is left out, applying an unchanged policy leaves a line for that.
+
 A line that was cut off at 1,000 characters is not known, and nor is a base from before an earlier restore. Both end in the stricter value.
 The policy is never resent, so a rule that both have changed goes to the later change. Waivers go by the catalog's versions, which a restore raises above all earlier ones.
 

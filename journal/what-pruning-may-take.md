@@ -21,6 +21,8 @@ All had one cause: pruning deleted whatever it had no reason to keep. Now it del
 Imported dates are not always true either: `cp -r` dates a folder in the order of its names. So imported dates that are at most 30 s apart count as one.
 The 30 s are a guess, for copying about 3 GB. A wrong guess costs little, since the highest release stays in any case.
 
+A publish in the midst of such versions may have come during one import or between two. Taking it for the first deleted a second import's releases, so now only what both readings supersede goes.
+
 We first counted a Maven snapshot as one version like any other. Three branches' snapshots then pushed out three releases, so a snapshot takes no release's place.
 We also first kept only a kept version's last build. That deletes `+cpu` for `+cu118`, and one platform's classifier for another's, so builds only compete within a variant.
 

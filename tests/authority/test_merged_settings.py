@@ -14,10 +14,11 @@ from keelmirror.authority.recovery.merged_settings import RULES
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.policy import WAIVERS, applied
 from keelmirror.authority.rules.policy_changes import pass_of
+from keelmirror.catalog.comparing import LEFT_OUT
 from keelmirror.config import CLUSTER_SETTINGS, DATE_SUFFIX
 from keelmirror.mirror.sync.unmerged import lacking_writes
 from keelmirror.trust.restrictions import RESTRICTED_SETTING
-from keelmirror.verify.leaves import State
+from keelmirror.verify.leaves import Setting, State, setting_key
 from keelmirror.wire.policy import Policy
 from keelmirror.wire.writes import ApplyPolicy, Publish, Set, Take, Waive
 from tests.authority.test_merge import History
@@ -56,7 +57,9 @@ def restricted(history):
     ("base", "lost", "since", "merged", "is_contested"),
     [
         ({}, {PAY: []}, {HR: [A]}, {PAY: [], HR: [A]}, False),
-        ({PAY: [A]}, {}, {PAY: [A], HR: []}, {HR: []}, False),
+        ({PAY: [A]}, {}, {PAY: [A], HR: []}, {PAY: [A], HR: []}, True),
+        ({PAY: []}, {PAY: [A]}, {PAY: [], HR: []}, {PAY: [], HR: []}, True),
+        ({PAY: [A]}, {PAY: [A], HR: []}, {}, {HR: []}, False),
         ({PAY: [A]}, {PAY: []}, {PAY: [A], HR: []}, {PAY: [], HR: []}, False),
         ({PAY: [A]}, {PAY: []}, {PAY: [A, B]}, {PAY: [B]}, True),
         ({PAY: [A]}, {PAY: []}, {}, {PAY: []}, True),
@@ -127,7 +130,7 @@ def policy_of(history):
     ("lost", "since", "time", "merged"),
     [
         ({"deny_licenses": ("AGPL", "GPL")}, None, 0, {"deny_licenses": ("AGPL", "GPL")}),
-        ({"deny_licenses": ()}, {"min_age": 9}, 3, {"deny_licenses": (), "min_age": 9}),
+        ({"min_age": 9}, {"deny_licenses": ()}, 3, {"deny_licenses": (), "min_age": 9}),
         (
             {"deny_severity": "high"},
             {"deny_licenses": ("X",)},
@@ -149,6 +152,16 @@ def test_the_policy_merges_rule_by_rule(backup, lost, since, time, merged):
         assert policy_of(each) == Policy(**base | merged)
         assert bool(each.merged.contested) == (time == 2)
         assert pass_of(Overlay(each.catalog.view())).start == b""
+
+
+@pytest.mark.parametrize("denied", [("AGPL", "GPL"), ("AGPL",)])
+def test_an_earlier_change_loosens_no_policy_that_was_applied_since(backup, denied):
+    backup.write(ApplyPolicy(Policy(deny_licenses=("AGPL",))), now=NOW + 1)
+    (mirror := fork(backup)).write(ApplyPolicy(Policy()), now=NOW + 2)
+    backup.put({setting_key(*LEFT_OUT): Setting(*LEFT_OUT, b"mirror")})
+    backup.write(ApplyPolicy(Policy(deny_licenses=denied)), now=NOW + 3)
+    for each in both_ways(backup, mirror):
+        assert policy_of(each).deny_licenses == denied and each.merged.contested
 
 
 def test_a_file_that_was_not_read_for_the_policy_is_held_until_it_is(backup):

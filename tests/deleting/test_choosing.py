@@ -157,3 +157,13 @@ def test_nothing_is_pruned_of_a_project_that_got_a_stop_since_the_choice(tmp_pat
     op = Delete(project.purl("1"), 1, project.history.version, prunes=True)
     project.history.write(Stop("revoke", project.purl("2"), "bad"), op)
     assert project.pruned(0) == {"1"}
+
+
+def test_a_publish_between_imported_versions_puts_neither_side_behind_it(tmp_path):
+    """It may have come during one import, or between two."""
+    project = Project(tmp_path, "pypi")
+    project.take_in({"1.0": 0, "1.1": 0}, NOW - 900)
+    for number in range(3):
+        project.history.write(*map(Publish, project.files(f"1.2.dev{number}")), now=NOW - 700)
+    project.take_in(dict.fromkeys(("2.0", "2.1", "2.2"), 0), NOW - 600)
+    assert project.pruned(3) == {"1.0", "1.1"}

@@ -250,7 +250,8 @@ class Merge:
                     key, their = _dated_by(other, key, their)
                     if (their.group, their.name) in settings:
                         continue
-                    settings.add((their.group, their.name))
+                    if their.group == CLUSTER_SETTINGS:  # which its date would bring up again
+                        settings.add((their.group, their.name))
                 change = self._compare(view, histories, key, their)
                 change = dataclasses.replace(change, judged_by=judged_by)
                 yield from self._sparing(view, change)

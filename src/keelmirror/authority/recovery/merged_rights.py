@@ -1,7 +1,8 @@
 """Restrictions, the policy's rules and waivers in a merge, one by one.
 
 What only one history has changed goes to that one. Where both have, and neither change is known
-to be the later, the stricter stands. The logs' lines tell what each has changed.
+to be the later, the stricter stands. The logs' lines tell what each has changed. A command may
+also have confirmed what it left as it was, so nothing is loosened by a change from before that.
 """
 
 import re
@@ -74,6 +75,10 @@ class _Side:
         """Whether it is known never to have changed an item."""
         return all(it is not None and it.get(name) == self.now.get(name) for it in self.states)
 
+    def has_last_word(self, name: str, other: "_Side") -> bool:
+        """Whether it is known to have changed an item after all the other's lines."""
+        return self.changed_at(name) > other._times[-1] and NEVER not in other._times[1:]
+
     def changed_at(self, name: str) -> int:
         """When an item got its present value, or NEVER if that is not known."""
         time = NEVER
@@ -131,9 +136,12 @@ def restrictions(
         return newest  # the other was only sent again
     merged = {}
     for prefix in sorted({*our.now, *their.now}):
-        if side := _only_changer(our, their, prefix):
-            holders = side.now.get(prefix)
-        else:
+        side = _only_changer(our, their, prefix)
+        other = their if side is our else our
+        was, holders = other.now.get(prefix), side.now.get(prefix) if side else None
+        is_stricter = was is None or (holders is not None and holders <= was)
+        is_last = side is newer and dates[0] != dates[1] and newer.has_last_word(prefix, older)
+        if not (side and (is_stricter or is_last)):
             holders = set.intersection(*(it.now[prefix] for it in (our, their) if prefix in it.now))
             if _later(our, their, prefix) is newer and dates[0] != dates[1]:
                 known = (it for state in older.states for it in (state or {}).get(prefix, ()))
@@ -167,12 +175,12 @@ def policy(trail: Trail, ours: bytes, theirs: bytes, contested: list[str]) -> by
     )
     merged: Items = {}
     for name in our.now | their.now:
-        if side := _only_changer(our, their, name) or _later(our, their, name):
+        both = our.now.get(name), their.now.get(name)
+        merged[name] = _STRICTER[name](*both) if name in _STRICTER else True
+        side = _only_changer(our, their, name) or _later(our, their, name)
+        if side and side.has_last_word(name, their if side is our else our):
             merged[name] = side.now.get(name)
-        else:
-            merged[name] = (
-                _STRICTER[name](our.now[name], their.now[name]) if name in _STRICTER else 1
-            )
+        elif not side or side.now.get(name) != merged[name]:
             contested.append(f"the policy's {name.replace('_', '-')}")
     denied = sorted(it.partition(" ")[2] for it in merged if it not in _STRICTER and merged[it])
     rules = Policy(deny_licenses=tuple(denied), **{it: merged[it] for it in _STRICTER})

@@ -8,6 +8,7 @@ from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.policy import Flaw
 from keelmirror.authority.rules.steps import JudgeStep, Objection, PolicyStep, WaiveStep
 from keelmirror.authority.rules.upstream import covered
+from keelmirror.catalog.comparing import left_out
 from keelmirror.ecosystems.targets import Target
 from keelmirror.verify.leaves import Entry, Hold, HoldSource, Setting, setting_key
 from keelmirror.verify.verdict import BY_POLICY
@@ -66,6 +67,9 @@ def _apply(plan: Overlay, new: Policy) -> None:
         replace_policy(plan, applying(plan, new))
         setting = Setting(*APPLIED_SETTING, msgspec.json.encode(plan.policy))
         plan.amend(setting_key(*APPLIED_SETTING), setting)
+    elif left_out(plan.view) and (saved := plan.setting(*APPLIED_SETTING)):
+        # Its line keeps a late merge from loosening it.
+        plan.restate(setting_key(*APPLIED_SETTING), Setting(*APPLIED_SETTING, saved))
 
 
 def replace_policy(plan: Overlay, new: Applied) -> None:

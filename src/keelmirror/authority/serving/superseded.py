@@ -97,7 +97,11 @@ class Ranking:
         """Those that `keep` usable versions are newer than, or as many builds. Oldest first."""
         if not keep:
             return sorted(self.dates, key=self.dates.__getitem__)
-        names = yield from self._newest_first(publishes)
+        first, second = (self._behind(it, keep) for it in (yield from self._orders(publishes)))
+        both = {*first} & {*second}
+        return [it for it in first if it in both]
+
+    def _behind(self, names: list[str], keep: int) -> list[str]:
         kept, releases, found = set[str](), set[str](), list[str]()
         builds = defaultdict[str, Counter[object]](Counter)
         for name in names:
@@ -118,9 +122,11 @@ class Ranking:
                 builds[version].update(variants)
         return found[::-1]
 
-    def _newest_first(self, publishes: LastActs) -> Generator[None, None, list[str]]:
-        """By date, and within a second by the log. But what one command has saved goes by version,
-        unless it has brought dates of its own.
+    def _orders(self, publishes: LastActs) -> Generator[None, None, list[list[str]]]:
+        """Newest first: by date, and within a second by the log. But what one command has saved
+        goes by version, unless it has brought dates of its own.
+
+        Another publish may have come during one such command or between two, so there are two.
         """
         dates, prefixes = self.dates, {name: _prefix(it[0]) for name, it in self._files.items()}
         pairs = pairwise(sorted(dates, key=dates.__getitem__))
@@ -130,16 +136,21 @@ class Ranking:
         ]:
             yield from publishes.read({prefixes[it] for it in own}, min(dates[it] for it in own))
         acts = {it: publishes.by_prefix.get(prefixes[it], Act()) for it in dates}
-        places = {it: (dates[it], acts[it].version) for it in dates}
-        last = None
-        for name in sorted(places, key=places.__getitem__):
-            is_imported = not is_linked(self._found.project) and self._files[name][0].inspected
-            if is_imported or acts[name].in_parts:
-                gap = SAVE_SECONDS if abs(acts[name].time - dates[name]) <= 1 else COPY_SECONDS
-                if last and dates[name] - dates[last] <= gap:
-                    places[name] = places[last]
-                last = name
-        return sorted(places, key=lambda it: (places[it], self._order(it)), reverse=True)
+        saved, orders = {it: (dates[it], acts[it].version) for it in dates}, []
+        for is_split in (False, True):
+            places, last = dict(saved), None
+            for name in sorted(saved, key=saved.__getitem__):
+                is_imported = not is_linked(self._found.project) and self._files[name][0].inspected
+                if is_imported or acts[name].in_parts:
+                    gap = SAVE_SECONDS if abs(acts[name].time - dates[name]) <= 1 else COPY_SECONDS
+                    if last and dates[name] - dates[last] <= gap:
+                        places[name] = places[last]
+                    last = name
+                elif is_split:
+                    last = None
+            ranks = {name: (place, self._order(name)) for name, place in places.items()}
+            orders.append(sorted(ranks, key=ranks.__getitem__, reverse=True))
+        return orders
 
     def _order(self, name: str) -> tuple[bool, Any]:
         version = self._spelled[name]
