@@ -32,6 +32,7 @@ from tests.authority.test_long_writes import Leading
 from tests.images.test_copies import recompressed
 from tests.images.test_page_references import search
 from tests.images.test_stops_of_copies import push
+from tests.support.cluster import eventually
 from tests.support.images import Repository, image, layer
 from tests.support.plans import ADMIN, Offline
 from tests.support.registry_gateway import issue_token
@@ -186,3 +187,14 @@ def test_a_team_that_revokes_a_layers_unpacked_bytes_as_a_file_stops_no_image(
     agent.publish("--as", "pkg:generic/team-layer@1", file)
     agent.revoke(f"sha256:{unpacked(part).hex()}", config=agent.cluster.base / "files.toml")
     assert repository.served(theirs)
+
+
+def test_who_finds_a_layers_fetches_by_its_diff_id(agent, repository):
+    whole = repository.push(image(part := layer()))
+    assert repository.has_whole(whole)
+
+    def fetched():
+        found = agent.cluster.keel("who", "--json", f"sha256:{unpacked(part).hex()}").json
+        return [it for it in found["fetches"] if part.digest in it["package"]]
+
+    eventually(fetched)

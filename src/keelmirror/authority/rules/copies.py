@@ -22,6 +22,7 @@ from keelmirror.ecosystems.linked import (
     version_of,
 )
 from keelmirror.ecosystems.targets import Target
+from keelmirror.node.diff_ids import UNPACKED as UNPACKED
 from keelmirror.verify.leaves import (
     Entry,
     HeldBytes,
@@ -35,8 +36,6 @@ from keelmirror.verify.leaves import (
 )
 from keelmirror.verify.verdict import Verdict
 from keelmirror.wire.writes import MAX_REASON
-
-UNPACKED = "unpacked"  # the settings with each layer's unpacked digest, by its own in hex
 
 
 def stops_of(plan: Overlay, copy: Entry, links: Links) -> Iterator[Verdict]:

@@ -29,10 +29,10 @@ from keelmirror.ecosystems.linked import (
     version_of,
 )
 from keelmirror.ecosystems.oci.manifests import MAX_BYTES, BadManifest, read_config, read_manifest
+from keelmirror.node.diff_ids import layers_by_diff_id
 from keelmirror.node.lanes import each
-from keelmirror.node.time_slices import TimeSlicer
 from keelmirror.verify.digests import matches
-from keelmirror.verify.leaves import Blob, Setting, Tombstone, settings_prefix
+from keelmirror.verify.leaves import Blob, Tombstone
 from keelmirror.wire.writes import Unread
 
 WAIT_SECONDS, TICK_SECONDS = 10, 0.25  # for all the files of one write
@@ -65,11 +65,7 @@ class Identities:
         if step.op.action != "hold" or not digest or step.limited or plan.count_naming(digest):
             return step
         if self._diff_ids is None:
-            self._diff_ids, pace = set(), TimeSlicer()
-            for _, leaf in plan.view.leaves(settings_prefix(copies.UNPACKED)):
-                self._diff_ids.update([leaf.value] if type(leaf) is Setting else ())
-                if pace.due():
-                    await pace.rest()
+            self._diff_ids = set(await layers_by_diff_id(plan.view))
         is_known = digest in self._diff_ids
         return step._replace(op=replace(step.op, even_unknown=True)) if is_known else step
 

@@ -18,6 +18,7 @@ from keelmirror.mirror.access import segments
 from keelmirror.mirror.access.gaps import Gap
 from keelmirror.mirror.access.log import FLUSH_SECONDS, AccessLog, all_written
 from keelmirror.node.audit_log import read_log
+from keelmirror.node.diff_ids import layers_by_diff_id
 from keelmirror.node.metrics import UNRECORDED
 from keelmirror.node.restrictions import require_readable, view_for
 from keelmirror.node.server import GRANT, read_message, read_targets, reply
@@ -55,9 +56,12 @@ class WhoHandler:
         unlisted = []
         grant, targets = request[GRANT], read_targets(ask.targets)
         require_readable(self._signed_catalog.view(), grant, targets)
+        is_by_digest = any(it.digest for it in targets)
+        layers = await layers_by_diff_id(self._signed_catalog.view()) if is_by_digest else {}
         for target in targets:
             entries = self._entries(target, grant)
             variants = variants_below(self._signed_catalog.view(), target).digests
+            variants += layers.get(target.digest or b"", ())
             entries += [it for each in variants for it in self._entries(Target(digest=each), grant)]
             entries.sort(key=lambda it: it.project == target.project)  # so that it has that name
             names.update((entry.digest, str(Target.of(entry))) for entry in entries if entry.digest)
