@@ -223,6 +223,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [what-installers-keep](what-installers-keep.md): What installers keep, and what they would build.
 - [what-scripts-leave](what-scripts-leave.md): What scripts and builds leave in pnpm's tree. **Partly replaced** by [only-what-is-known](only-what-is-known.md).
 - [what-has-made-a-build](what-has-made-a-build.md): An installed build ends with a stop of anything that may have made it.
+- [taking-a-commit-back](taking-a-commit-back.md): A refusal or a failed build after the commit puts the old tree back.
 - [only-what-is-known](only-what-is-known.md): Any unknown setting sends the install to its installer.
 - [as-the-installers-do](as-the-installers-do.md): Where `keel install` differed from its installer.
 - [what-verified-means](what-verified-means.md): What "Verified" means. **Partly replaced** by [taking-leftovers-out](taking-leftovers-out.md).

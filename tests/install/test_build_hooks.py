@@ -9,6 +9,7 @@ import signal
 import sys
 import time
 from base64 import b64encode
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -624,3 +625,66 @@ def test_with_requirements_a_build_notes_a_python_that_lasts(it):
     it.require(".")
     it.keel("install")
     assert (it.site / "app.py").read_text() == f"{it.venv}/bin/python"
+
+
+@pytest.mark.parametrize("line", ["NAME==1.0 --config-settings=a=b", "./own -C a=b"])
+def test_a_lines_own_settings_reach_its_build(it, line):
+    backend = BACKEND.replace('"x = 1"', "repr(config_settings)")
+    files = {"pyproject.toml": pyproject(it.name).replace("[tool]", 'backend-path = ["."]\n[tool]')}
+    for name, text in (files := files | {"toy_backend.py": backend}).items():
+        it.write(f"own/{name}", text)
+    it.add_sdist(it.name, files)
+    it.require(line.replace("NAME", it.name))
+    it.keel("install")
+    assert (it.site / f"{it.name}.py").read_text() == "{'a': 'b'}"
+
+
+def test_the_projects_own_wheel_is_built_before_anything_is_staged_in_its_folder(it):
+    it.publish(wheel(it.dist, it.name))
+    it.write("pyproject.toml", pyproject("app"))
+    seen = "print(*pathlib.Path().rglob('*.py'), file=open('seen', 'a'))"
+    it.write("hook.py", f"import time; time.sleep(1); {seen}")
+    it.require(f"{it.name}==1.0", ".")
+    assert it.built() and {*(it.project / "seen").read_text().split()} == {"hook.py"}
+
+
+@pytest.mark.parametrize("other", ["keel", "uv"])
+def test_builds_of_one_folder_take_turns(it, other):
+    backend = '"setuptools.build_meta"\nbackend-path = ["."]'
+    it.write("common/pyproject.toml", pyproject("common").replace('"toy_backend"', backend))
+    it.write("common/setuptools/build_meta.py", "from toy_backend import *")
+    alone = "import time; os.mkdir('build'); time.sleep(2); os.rmdir('build')"
+    it.write("common/hook.py", f"try: {alone}\nexcept OSError: open('met', 'w')")
+    for name in "ab":
+        rest = '[tool.uv]\npackage = false\nsources = { common = { path = "../common" } }'
+        it.write(f"{name}/pyproject.toml", pyproject(name, ["common"], rest=rest))
+        it.run("uv", "lock", cwd=it.project / name)
+    second = ["install"] if other == "keel" else ["run", "--", "uv", "sync", "--frozen"]
+    with ThreadPoolExecutor(1) as pool:
+        first = pool.submit(it.built, cwd=it.project / "a")
+        it.keel(*second, cwd=it.project / "b")
+    assert first.result() and not (it.project / "common/met").exists()
+
+
+@pytest.mark.parametrize(
+    "command", ["uv cache clean", "uv cache clean NAME", "pip cache purge", "pip cache remove NAME"]
+)
+def test_a_kept_wheel_goes_when_the_installers_cache_is_cleaned(it, command):
+    it.add_sdist(it.name)
+    if command.startswith("uv"):
+        it.lock(it.name)
+    else:
+        it.require(f"{it.name}==1.0")
+
+    def is_built_again():
+        shutil.rmtree(it.venv, ignore_errors=True)
+        it.hooks()
+        return it.built() and it.hooks()
+
+    assert is_built_again() and not is_built_again()
+    if "NAME" in command:
+        it.run(*command.replace("NAME", "other").split())
+        assert not is_built_again()
+    it.run(*command.replace("NAME", it.name).split())
+    assert is_built_again() and not is_built_again()
+    assert "cannot read" not in it.keel("check", it.home, it.venv).stderr

@@ -136,3 +136,54 @@ def test_a_kill_while_pnpm_runs_loses_no_command_of_the_users(site, app, install
     app.keel("install")
     assert (commands / "deploy").read_text() == "the user's" and (commands / "linked").is_symlink()
     assert not (app.project / "node_modules/.keel-commands").exists()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("installer", ["pnpm", "pnpm11", "pnpm10"])
+def test_no_members_script_starts_before_one_that_pnpm_ends_first(app, installer, seed):
+    """The first is slow, so every script that does not wait for it shows."""
+    chance, names = random.Random(seed), ["slow", "a", "b", "c", "."]
+    kinds = "devDependencies", "dependencies", "peerDependencies", "optionalDependencies"
+    files = {"pnpm-workspace.yaml": {"packages": names[:-1]}}
+    for at, name in enumerate(names):
+        script = f'test ! -e "$INIT_CWD/slow/done" || echo {name} >> "$INIT_CWD/later"'
+        if name == "slow":
+            script = "until test $((n += 1)) -gt 4; do sleep 1; done; touch done"
+        manifest = {"name": name.strip(".") or "app", "version": "1.0.0"}
+        manifest["scripts"] = {"postinstall": script}
+        needs = {"a": ["slow"], "b": [], "c": ["b"]}.get(name, chance.sample(names[:at], at // 3))
+        for other in needs:
+            spec = chance.choice(["workspace:*", "workspace:^1.0.0"])
+            kind = kinds[seed % 4] if name == "a" else chance.choice(kinds)
+            manifest[kind] = {other: spec}
+        files[f"{name}/package.json"] = manifest
+    app.project = write_files(app.folder / "own", files)
+    lock(app)
+    later = []
+    for words in (
+        ("pnpm", "install", "--frozen-lockfile", "--prod"),
+        (*app.cluster.program, "install", "--no-dev"),
+    ):
+        said = app.plain(*words)
+        later.append({*(app.project / "later").read_text().split()})
+        for path in (app.project / "later", app.project / "slow/done"):
+            path.unlink()
+        for folder in [*app.project.glob("**/node_modules")]:
+            shutil.rmtree(folder, ignore_errors=True)
+    expected = {"a", "c"} if installer == "pnpm10" else {"a"}
+    assert expected <= later[0] and expected <= later[1] and "so running `" not in said.stderr
+
+
+@pytest.mark.parametrize("fields", [{"gypfile": False}, {"scripts": {"install": ""}}])
+@pytest.mark.parametrize("installer", ["pnpm", "pnpm11", "pnpm10"])
+def test_a_binding_gyp_is_built_where_pnpm_builds_it(site, app, installer, fields):
+    tool, gyp = f"{app.name}-tool", {"bin": {"node-gyp": "gyp"}}
+    script = '#!/bin/sh\necho built > "$INIT_CWD/ran"\n'
+    site.upstream.add_npm(tool, files={"gyp": script}, fields=gyp).update(gyp)
+    options = {"files": {"binding.gyp": "{}"}, "dependencies": {tool: "1"}}
+    site.upstream.add_npm(app.name, fields=fields, **options).update(fields)
+    files = {"package.json": {"dependencies": {app.name: "1"}}, "pnpm-workspace.yaml": {}}
+    app.project = write_files(app.folder / "own", files)
+    lock(app)
+    expected, found, _ = outcomes(app, [("workspace", *ALLOWED)])
+    assert found == expected and (found[1] or installer != "pnpm10")

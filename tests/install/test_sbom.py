@@ -11,6 +11,7 @@ from cyclonedx.validation.json import JsonStrictValidator
 
 from tests.installers.conftest import trial
 from tests.support.installing import is_untouched, keel_install, lock
+from tests.support.js_projects import write_files
 from tests.support.nodes import Js
 from tests.support.packages import npm_tarball, sdist, wheel
 
@@ -119,3 +120,45 @@ def test_it_has_nothing_of_the_environment_that_pip_runs_from(trial):
     said = trial.keel("install", "-r", "requirements.txt", "--sbom", "bom.json", "--json", env=env)
     assert "--python" in json.loads(said.stdout.splitlines()[-1])["commands"][0]["argv"]
     assert [*read(trial.project / "bom.json")[0]] == [f"{trial.name}@1.0"]
+
+
+@pytest.mark.parametrize("installer", ["npm", "pnpm"])
+def test_a_folder_is_not_called_the_registrys_package_of_its_name(trial, installer):
+    trial.publish(npm_tarball(trial.dist, trial.name))
+    trial.victim = f"pkg:npm/{trial.name}@1.0.0"
+    write_files(trial.folder, {"own/package.json": {"name": trial.name, "version": "1.0.0"}})
+    (js := Js(trial, installer)).manifest({trial.name: "file:../own"})
+    trial.run(*js.install)
+    trial.keel("install", "--sbom", "bom.json")
+    components, needs = read(trial.project / "bom.json")
+    assert needs["project"] == {*components} and "purl" not in components[f"{trial.name}@1.0.0"]
+    trial.revoke()
+    trial.keel("check", "bom.json")
+
+
+@pytest.mark.parametrize(
+    "place", ["included", "dependency-groups", "project.optional-dependencies"]
+)
+def test_a_package_depends_on_what_the_extra_needs_that_anything_asks_for(trial, place):
+    server, speed = trial.name, f"{trial.name}speed"
+    needs = [f"{speed}; extra == 'fast'\nProvides-Extra: fast"]
+    trial.publish(wheel(trial.dist, server, dependencies=needs), wheel(trial.dist, speed))
+    trial.plain("uv", "venv", "--offline")
+    if place == "included":
+        pins = f"{server}[fast]==1.0\n{speed}==1.0"
+        write_files(trial.project, {"requirements.txt": "-r more.txt", "more.txt": pins})
+    else:
+        text = f'[project]\nname = "app"\nversion = "1"\n[{place}]\ndev = ["{server}[fast]"]'
+        write_files(trial.project, {"pyproject.toml": text})
+        trial.run("uv", "lock")
+    trial.keel("install", "--sbom", "bom.json", *["--all-extras"] * ("optional" in place))
+    needs = read(trial.project / "bom.json")[1]
+    assert needs[f"{server}@1.0"] == {f"{speed}@1.0"} and needs["project"] == {f"{server}@1.0"}
+
+
+def test_it_has_what_pip_has_chosen_in_an_environment_elsewhere(trial):
+    trial.publish(archive := wheel(trial.dist, trial.name, "1.0"))
+    trial.plain(sys.executable, "-m", "venv", elsewhere := trial.folder / "elsewhere")
+    (trial.project / "requirements.txt").write_text(trial.name)
+    trial.keel("install", "--python", elsewhere, "--sbom", "bom.json")
+    assert read(trial.project / "bom.json")[0][f"{trial.name}@1.0"]["hashes"] == hashes(archive)

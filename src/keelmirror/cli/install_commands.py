@@ -14,8 +14,11 @@ if TYPE_CHECKING:
 
 # Should this process be killed, that one keeps the trees' locks until the installer has ended.
 # The installer does not get them itself, since a daemon that a script starts would keep them.
-_HOLD_LOCKS = """read -r line
-while read -r line < /proc/$1/stat; do case $line in *") Z "*) exit;; esac; sleep 0.1; done"""
+# It also waits for the processes on its one line of input.
+_HOLD_LOCKS = """trap '' HUP INT TERM; read -r more
+for pid in $1 $more; do
+while read -r line < /proc/$pid/stat; do case $line in *") Z "*) break;; esac; sleep 0.1; done
+done"""
 _early: list[GatedRunner] = []  # at most one, which nothing has used yet
 
 
@@ -110,7 +113,7 @@ def _run_job(
             return runner.finish(1) or 1
 
     try:
-        return _holding(locks, runner.process.pid, work)
+        return _holding(locks, runner.process, work, runner.hang_up)
     finally:
         runner.close()
 
@@ -126,7 +129,7 @@ def _run_installer(
             return installer.wait()
 
         try:
-            return _holding(locks, installer.pid, work)
+            return _holding(locks, installer, work, lambda: None)
         finally:
             installer.kill()
 
@@ -142,9 +145,42 @@ def holder_of(locks: list[int], pid: int) -> subprocess.Popen[bytes]:
     )
 
 
-def _holding(locks: list[int], pid: int, work: Callable[[], int]) -> int:
-    with holder_of(locks, pid) as holder:
+def _holding(
+    locks: list[int],
+    process: subprocess.Popen[bytes],
+    work: Callable[[], int],
+    hang_up: Callable[[], None],
+) -> int:
+    """If the work is cut short, so are its programs, and the locks outlast them all."""
+    with holder_of(locks, process.pid) as holder:
         try:
-            return work()
-        finally:
-            holder.kill()
+            code = work()
+        except BaseException:
+            pids = _interrupt(process.pid)
+            hang_up()
+            assert holder.stdin
+            holder.stdin.write(f"{' '.join(map(str, pids))}\n".encode())
+            holder.stdin.close()
+            process.wait()
+            raise
+        holder.kill()
+    return code
+
+
+def _interrupt(top: int) -> list[int]:
+    """As a terminal would: it and all below it that are in this process's group. Gives those."""
+    import signal
+    from contextlib import suppress
+
+    parents = {}
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        with suppress(OSError), open(f"/proc/{name}/stat", "rb") as file:
+            _, parent, group, *_ = file.read().rpartition(b")")[2].split()
+            if int(group) == os.getpgrp():
+                parents[int(name)] = int(parent)
+    found = [top]
+    for pid in found:
+        found += (it for it, parent in parents.items() if parent == pid)
+        with suppress(OSError):
+            os.kill(pid, signal.SIGINT)
+    return found

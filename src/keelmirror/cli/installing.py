@@ -80,6 +80,7 @@ def _install(options: Options) -> int:
     env |= held_by_ancestors(env)
     likely, reports = _likely_to_run_in(options, env), []
     options = options | {"takes_leftovers": True, "runs_commands": True, "runs_builds": True}
+    options["undoes"] = True
     try:
         if likely:
             _Gated(options, env).expect(os.getcwd(), [f"{os.getcwd()}/{likely}"])
@@ -159,11 +160,42 @@ def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLock
     for line in report["notes"]:
         print(line, file=sys.stderr)
     if not report["commands"]:
+        if options.get("earlier"):  # whose trees have waited for this one
+            _lay_trees(_at_the_end(report, options) | {"takes_leftovers": False}, env, held)
         return report
+    import pickle
+
+    from keelmirror.errors import Cause, KeelError
+
     env |= held[-1].variables()
-    locks = [fd for it in held for fd in it.descriptors]
-    ended = options | {"only": report["handed_over"], "environments": report["environments"]}
-    ended["has_ended"] = True
+    undoing = [pickle.loads(it) for it in report.get("undoing", ())]
+    try:
+        return _complete(report, options, env, held)
+    except KeelError as error:
+        for undo in undoing:
+            try:
+                undo.run(is_refusal=error.exit_code in [*Cause])
+            except (OSError, KeelError) as fault:
+                print(f"keel: cannot put {undo.base} back as it was: {fault}", file=sys.stderr)
+        raise
+    finally:
+        for undo in undoing:
+            undo.forget()
+
+
+def _at_the_end(report: Report, options: Options) -> Options:
+    """To judge every tree of the command once more."""
+    reports = [report, *filter(None, [options.get("earlier")])]
+    environments = {root: names for it in reports for root, names in it["environments"].items()}
+    only = [name for it in reports for name in it["handed_over"]] + ["pypi"] * bool(environments)
+    laid = [it["laid"] for it in reports if "laid" in it]  # an older agent does not say
+    return options | {"only": only, "environments": environments, "laid": laid, "has_ended": True}
+
+
+def _complete(
+    report: Report, options: Options, env: dict[str, str], held: list[TreeLocks]
+) -> Report:
+    locks, ended = [fd for it in held for fd in it.descriptors], _at_the_end(report, options)
     from keelmirror.cli.install_commands import run_commands
     from keelmirror.errors import Cause, KeelError
 
@@ -255,6 +287,10 @@ def _lay_trees(options: Options, env: dict[str, str], held: list[TreeLocks]) -> 
         code = gated.close()
         if bar:
             bar.clear()
+    if report.get("still_needed"):
+        from keelmirror.cli.leftovers import NotTakenOut
+
+        raise NotTakenOut(report["still_needed"])
     if code and not (report["commands"] or report.get("leftovers")):
         from keelmirror.cli.report import Failure
 

@@ -15,7 +15,7 @@ from keelmirror.install.trees.renames import clear_away
 
 
 class NotTakenOut(KeelError):
-    """The disk does not allow it."""
+    """The disk does not allow it, or another package needs one."""
 
 
 @contextmanager

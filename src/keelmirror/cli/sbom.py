@@ -22,12 +22,14 @@ from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
 from keelmirror.install.trees.formats import LOCKFILES
+from keelmirror.install.trees.pypi.environments import held_in
 from keelmirror.toolchains import SUPPORT
 from keelmirror.toolchains.npm.scan.dependency_graph import add_modules
 from keelmirror.toolchains.npm.scan.project import NpmProject
 from keelmirror.toolchains.pypi.scan.dependency_graph import add_site
 from keelmirror.toolchains.pypi.scan.searched_sites import searched_sites
 from keelmirror.toolchains.scan.dependency_graph import DependencyGraph, Described
+from keelmirror.toolchains.scan.sbom import SOURCE
 from keelmirror.verify.leaves import Entry, FileRole
 from keelmirror.wire.incidents import utc
 
@@ -45,14 +47,20 @@ def write_sbom(options: Fields, reports: Sequence[Fields]) -> None:
         digests.update((Target.of(it).release, it.digest) for it in files)
         ecosystems.update(name for name, _ in trees)
         sites.update(it for name, root in trees if name == "pypi" for it in searched_sites(root))
-        for name, holding in _left_by_commands(report, folder, bool(options["requirements"])):
+        filled = [Path(it) for it in report["environments"] if os.path.isdir(it)]
+        for holding in (it for root in filled for it in held_in(root, ())):
+            pins += holding.pins
+        ecosystems.update(["pypi"] * bool(filled))
+        sites.update(it for root in filled for it in searched_sites(root))
+        known = [*LOCKFILES] if options["requirements"] else ["pypi"] * bool(filled)
+        for name, holding in _left_by_commands(report, folder, known):
             ecosystems.add(name)
             sites.update([holding.path] * (name == "pypi" and holding.path.is_dir()))
             pins += (it for it in holding.pins if it.release and it.release.version)
     if "npm" in ecosystems:
         add_modules(graph, {folder, *NpmProject(folder).members})
     for site in sorted(sites):
-        add_site(graph, site, folder)
+        add_site(graph, site, folder, [*map(Path, options["requirements"])])
     read = {it.ecosystem for it in graph.packages}
     pins = [it for it in pins if it.release not in digests]
     pins = [it for it in pins if it.release and _is_download(it.release, it, graph, read)]
@@ -73,7 +81,7 @@ def _is_download(release: Target, pin: Pin, graph: DependencyGraph, read: set[st
 
 
 def _left_by_commands(
-    report: Fields, folder: Path, has_requirements: bool
+    report: Fields, folder: Path, known: Sequence[str]
 ) -> Iterator[tuple[str, Holding]]:
     """Where an installer makes no tree that can be found, as with Cargo and Go, what it locks."""
     if not report["commands"]:
@@ -82,11 +90,11 @@ def _left_by_commands(
     from keelmirror.toolchains.installers.installer import Invocation
     from keelmirror.toolchains.search import search
 
-    for name in ["pypi"] if has_requirements else report["handed_over"]:
+    for name in (it for it in report["handed_over"] if it not in known):
         named = (
             folder / it for it in (*LOCKFILES[name].lockfiles, *LOCKFILES[name].other_lockfiles)
         )
-        if not ((lockfiles := [it for it in named if it.exists()]) or has_requirements):
+        if not (lockfiles := [it for it in named if it.exists()]):
             continue
         holdings = []
         for argv, _, env, cwd in report["commands"]:
@@ -132,9 +140,12 @@ def _licenses(stated: Sequence[str]) -> list[Fields]:
     return found
 
 
-def _component(release: Target, digest: bytes, described: Described) -> Fields:
-    fields: Fields = {"type": "library", "bom-ref": str(release), "name": release.project}
-    fields |= {"version": release.version, "purl": str(release)}
+def _component(release: Target, ref: str, digest: bytes, described: Described) -> Fields:
+    """A folder or a commit has no package URL, which would name a registry's package."""
+    fields: Fields = {"type": "library", "bom-ref": ref, "name": release.project}
+    fields |= {"version": release.version}
+    source = [{"name": SOURCE, "value": release.ecosystem}]
+    fields |= {"purl": ref} if ref == str(release) else {"properties": source}
     fields["hashes"] = digest and [{"alg": "SHA-256", "content": digest.hex()}]
     fields["licenses"] = _licenses(described.licenses)
     return {name: value for name, value in fields.items() if value}
@@ -148,15 +159,23 @@ def _document(
     described = {releases[it.prefix]: each for it, each in graph.packages.items()}
     ordered = sorted(releases.values(), key=str)
 
-    def depending(ref: object, needs: set[Target]) -> Fields:
-        refs = {str(releases[it.prefix]) for it in needs} - {str(ref)}
-        return {"ref": str(ref), "dependsOn": sorted(refs)}
+    def ref_of(release: Target) -> str:
+        is_source = release in described and not (
+            described[release].is_release or digests.get(release)
+        )
+        return str(release).replace("pkg:", "source:", 1) if is_source else str(release)
+
+    def depending(ref: str, needs: set[Target]) -> Fields:
+        refs = {ref_of(releases[it.prefix]) for it in needs} - {ref}
+        return {"ref": ref, "dependsOn": sorted(refs)}
 
     place = {"machine": machine_name(), "folder": _text(folder), "job": _text(job_of(os.environ))}
     tool = {"type": "application", "name": "keel", "version": __version__}
     # A package without an entry is one whose dependencies are not known.
     dependencies = [depending(_PROJECT, graph.direct)] * (is_complete or bool(graph.direct))
-    dependencies += (depending(it, described[it].needs) for it in ordered if it in described)
+    dependencies += (
+        depending(ref_of(it), described[it].needs) for it in ordered if it in described
+    )
     return {
         "bomFormat": "CycloneDX",
         "specVersion": "1.6",
@@ -169,7 +188,8 @@ def _document(
             "properties": [{"name": f"keel:{at}", "value": it} for at, it in place.items() if it],
         },
         "components": [
-            _component(it, digests.get(it, b""), described.get(it, Described())) for it in ordered
+            _component(it, ref_of(it), digests.get(it, b""), described.get(it, Described()))
+            for it in ordered
         ],
         "dependencies": dependencies,
         "compositions": [

@@ -1,8 +1,9 @@
 """Running a layout's builds while its archives arrive."""
 
 import asyncio
+import os
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from pathlib import Path
@@ -15,12 +16,21 @@ from keelmirror.install.relay import Relay
 from keelmirror.install.stager import Stager, Tree
 from keelmirror.install.staging import Staging
 from keelmirror.install.store import Package, Store
-from keelmirror.install.store.package import Table, discard, remove, unfinished
+from keelmirror.install.store.package import StoreFull, Table, discard, remove, unfinished
 from keelmirror.install.threads import in_thread
 from keelmirror.install.trees.layout import Layout, StoredPackage
 from keelmirror.verify.leaves import Entry
 
+_BUILD_BYTES = 256 << 20
 _NO_FILES = ArchiveFiles([], [], [], lambda _: [])
+
+
+def require_room(home: Path, staging: str) -> None:
+    """For the environments of builds, unless beside the tree there is no more."""
+    own, other = (os.statvfs(it) for it in (home, staging))
+    free = min(other.f_bavail * other.f_frsize, _BUILD_BYTES)
+    if own.f_blocks and own.f_fsid != other.f_fsid and own.f_bavail * own.f_frsize < free:
+        raise StoreFull(f"the disk of {home} is almost full")
 
 
 class Beside:
@@ -32,12 +42,13 @@ class Beside:
         begun: Beginning,
         store: Store,
         gate: Relay,
-        downloaded: Callable[[int, int], None],  # files and bytes
+        stager: Stager,  # of the install's own trees
         is_alone: bool,
     ) -> None:
         self.client, self.gate, self._begun, self._store = client, gate, begun, store
         self.is_alone = is_alone
-        self._downloaded = downloaded
+        self._stager = stager
+        self._verdict: asyncio.Task[object] | None = None
         self._coming: dict[Target, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._folders: list[str] = []
         self._removing = ThreadPoolExecutor(1)
@@ -58,8 +69,14 @@ class Beside:
         try:
             yield task
         finally:
-            task.cancel()
-            await asyncio.gather(task, return_exceptions=True)
+            for each in (tasks := [task, *filter(None, [self._verdict])]):
+                each.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def verdict(self) -> None:
+        if targets := self._stager.targets:
+            self._verdict = self._verdict or asyncio.create_task(self.client.allowed(targets))
+            await asyncio.shield(self._verdict)
 
     def close(self) -> None:
         self._removing.shutdown(cancel_futures=True)
@@ -85,7 +102,7 @@ class Beside:
             tree = Tree(layout, staging, [*layout.archives])
             slow.callback((stager := Stager([tree], self._store, as_dated)).close)
             await self.client.deliver(stager.targets, stager, self._begun._replace(head_start=None))
-            self._downloaded(stager.downloaded_files, stager.downloaded_bytes)
+            self._stager.progress(stager.downloaded_files, stager.downloaded_bytes)
             await in_thread(staging.commit, tree.changes)
 
     def unpacked(self, archive: Target, digest: bytes, files: ArchiveFiles) -> StoredPackage:

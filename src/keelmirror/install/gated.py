@@ -100,11 +100,15 @@ class GatedRunner:
         except RunnerGone:
             pass
 
+    def hang_up(self) -> None:
+        """It then ends once its programs have."""
+        self._orders.close()
+        self._answers.close()
+
     def close(self) -> None:
         self.process.kill()
         self.process.wait()
-        self._orders.close()
-        self._answers.close()
+        self.hang_up()
 
     def _say(self, order: Any) -> None:
         body = marshal.dumps(order)

@@ -29,7 +29,9 @@ class _Runner:
         self._orders, self._answers = orders, answers
         self._running: dict[int, tuple[int, int]] = {}  # by pid: its number, and its output or -1
         self._output: dict[int, list[bytes]] = {}  # by that descriptor
+        self._unsaid = bytearray()  # it never waits to say them: the install may be sending orders
         self._poll = select.poll()
+        os.set_blocking(answers, False)
         self._woken, waking = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         for fd in (orders, answers):
             os.set_inheritable(fd, False)
@@ -45,12 +47,15 @@ class _Runner:
         with open("/proc/self/environ", "rb") as first:  # Python may have added a locale since
             pairs = (os.fsdecode(it).partition("=") for it in first.read().split(b"\0") if it)
             self._say(env := {name: value for name, _, value in pairs})
+        self._say_more()
         self._start(0, ["/bin/sh", "-c", _WARM_UP], ".", env, True)
         code = None
         while code is None or self._running:
             for fd, _ in self._poll.poll():
                 if fd in self._output:
                     self._read(fd)
+                elif fd == self._answers:
+                    self._say_more()
                 elif fd == self._woken:
                     os.read(fd, _PIPE_BYTES)
                 elif isinstance(order := self._hear(), int):
@@ -72,12 +77,18 @@ class _Runner:
         return marshal.loads(order[HEAD:])
 
     def _say(self, message: Any) -> None:
-        unsent = memoryview(marshal.dumps(message))
+        self._unsaid += marshal.dumps(message)
+        self._poll.register(self._answers, select.POLLOUT)
+
+    def _say_more(self) -> None:
         try:
-            while unsent:
-                unsent = unsent[os.write(self._answers, unsent) :]
+            del self._unsaid[: os.write(self._answers, self._unsaid)]
+        except BlockingIOError:
+            return
         except BrokenPipeError:
-            pass
+            self._unsaid.clear()
+        if not self._unsaid:
+            self._poll.unregister(self._answers)
 
     def _start(
         self, number: int, argv: list[str], cwd: str, env: dict[str, str], captures: bool

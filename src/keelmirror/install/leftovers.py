@@ -1,6 +1,7 @@
 """Finding the stopped packages that an earlier install has left in the project's own trees.
 
-The command takes them out and installs again, which shows whether anything needs them.
+The command takes them out and installs again, which shows whether the project needs them. A package
+that stays beside the project's may need them too, and then they are put back.
 """
 
 import asyncio

@@ -6,6 +6,8 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from keelmirror.client.freshness.refusals import warning_lines
 from keelmirror.ecosystems import ecosystem
 from keelmirror.ecosystems.targets import Target, parse_target
@@ -63,8 +65,18 @@ def report_of(
             *(it for it in request.only or LOCKFILES if installed.instead and it not in own),
         ],
         "environments": {
-            root: [*names] for it in commands for root, names in it.environments.items()
+            root: [*names]
+            for each in (
+                *(it.environments for it in commands),
+                *(tree.changes.environments for tree in trees if commands),
+            )
+            for root, names in each.items()
         },
+        "laid": msgspec.msgpack.encode(
+            [*map(Target.of, installed.files), *installed.used] if commands else []
+        ),
+        "undoing": [pickle.dumps(it) for it in installed.undoing],
+        "still_needed": installed.still_needed,
         "leftovers": [tuple(it) for it in installed.leftovers],
         "downloaded": (installed.downloaded_files, installed.downloaded_bytes),
     }

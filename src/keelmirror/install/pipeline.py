@@ -23,7 +23,7 @@ from keelmirror.install.leftovers import HasLeftovers, RequireClear, finding_lef
 from keelmirror.install.locks import Busy, TreeLocks
 from keelmirror.install.planning import passed_over, plan
 from keelmirror.install.stager import Stager, Tree
-from keelmirror.install.staging import Staging
+from keelmirror.install.staging import Staging, Undo
 from keelmirror.install.store import Store
 from keelmirror.install.store.package import StoreFull
 from keelmirror.install.store.spares import Spares
@@ -37,6 +37,7 @@ from keelmirror.install.trees.layout import (
     Layout,
     Leftover,
     LockedArchive,
+    StillNeeded,
     TreeChanged,
     Unsupported,
 )
@@ -66,6 +67,9 @@ class Installed(NamedTuple):
     leftovers: Sequence[Leftover] = ()  # if there are any, nothing is installed until they are out
     staying: Sequence[Holding] = ()  # what the trees have besides their archives
     files: Sequence[Entry] = ()  # those archives
+    used: Sequence[Target] = ()  # by its builds
+    undoing: Sequence[Undo] = ()  # for the trees that can be put back, should a command fail
+    still_needed: str = ""  # why what has been taken out must go back
 
     def counting(self, earlier: "Installed") -> "Installed":
         return self._replace(
@@ -96,14 +100,18 @@ async def install(
 
     if request.has_ended:
         await begun.located
-        for name in request.only:
-            if holdings := await in_thread(LOCKFILES[name].left_installed, request):
-                try:
+        try:
+            if request.laid:
+                await client.allowed(request.laid, installed=True)
+            for name in request.only:
+                if holdings := await in_thread(LOCKFILES[name].left_installed, request):
                     async with finding_leftovers(holdings, request, (), require_clear):
                         await require_clear(holdings)
                         await know_staying(holdings)
-                except HasLeftovers as found:
-                    return earlier._replace(leftovers=found.leftovers)
+        except HasLeftovers as found:
+            return earlier._replace(leftovers=found.leftovers)
+        except StillNeeded as reason:
+            return earlier._replace(still_needed=str(reason))
         return earlier._replace(warnings=warnings)
     await asyncio.sleep(0.001)  # the request for a beat goes out before a thread has the GIL
     while True:
@@ -124,6 +132,8 @@ async def install(
             raise
         except HasLeftovers as found:
             return earlier._replace(leftovers=found.leftovers)
+        except StillNeeded as reason:
+            return earlier._replace(still_needed=str(reason))
         except CannotStay:
             if request.afresh:  # only what --ignore-scripts could not build again has stayed
                 raise KeelError(
@@ -219,16 +229,23 @@ async def _attempt(
                 store.spares, store.spares_go_to = spares, trees[0].staging.scratch
             slow.callback((stager := Stager(trees, store, partial(_redated, client))).close)
             stager.last_requests.append(client.renew_beat)
-            if request.relay and any(tree.layout.builds for tree in trees):
-                from keelmirror.install.beside import Beside
+            builds_first = any(tree.layout.builds_first for tree in trees)
+            may_build = not (builds_first and request.is_home_full)  # or the store is in its way
+            if request.relay and may_build and any(tree.layout.builds for tree in trees):
+                from keelmirror.install.beside import Beside, require_room
 
+                if not request.is_home_full:
+                    require_room(request.home, trees[0].staging.scratch)
                 is_alone = len(trees) == 1 and not instead
-                beside = Beside(client, begun, store, request.relay, stager.progress, is_alone)
+                beside = Beside(client, begun, store, request.relay, stager, is_alone)
                 used = beside.used
                 slow.callback(beside.close)
                 slow.callback(stager.close)  # which may be linking what was built
                 for tree in (it for it in trees if it.layout.builds):
                     tree.building = await stack.enter_async_context(beside.working_for(tree))
+                    if builds_first:
+                        await tree.building
+                        begun = client.begin()
             if show:
                 stack.callback(asyncio.create_task(_keep_showing(show, trees, stager)).cancel)
             try:
@@ -286,7 +303,9 @@ async def _attempt(
                     raise _with_ways_out(refused, layouts) from None
             for tree in trees:
                 await in_thread(tree.staging.commit, tree.changes)
-            return done._replace(trees=trees, head=check.allowed_by, staying=staying, files=laid)
+            done = done._replace(trees=trees, head=check.allowed_by, staying=staying, files=laid)
+            kept = (it.staging.keep_for_undoing(it.changes) for it in trees if request.undoes)
+            return done._replace(used=[*used], undoing=[*filter(None, kept)] if commands else ())
     except OSError as error:
         paths = [*filter(None, (error.filename, error.filename2))] or [request.folder]
         where = max((os.fsdecode(it).partition(f"/{STAGING}")[0] for it in paths), key=len)

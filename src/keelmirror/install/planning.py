@@ -5,6 +5,9 @@ from importlib import import_module
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import UsageError
 from keelmirror.install.trees import npm, pypi
 from keelmirror.install.trees.formats import LOCKFILES
@@ -21,6 +24,8 @@ def request_of(
     fields["requirements"] = tuple(Path(cwd, it) for it in options.get("requirements", ()))
     fields["omit"] = frozenset([*options.get("omit", ()), *["dev"] * options.get("no_dev", 0)])
     fields["only"] = tuple(dict.fromkeys(options.get("only", ())))
+    laid = (msgspec.msgpack.decode(it, type=list[Target]) for it in options.get("laid", ()))
+    fields["laid"] = [it for each in laid for it in each]
     fields["has_begun"] = options.get("earlier", {}).get("has_begun", False)
     fields["lockfiles"] = {k: (*it.lockfiles, *it.other_lockfiles) for k, it in LOCKFILES.items()}
     fields |= {"folder": folder, "env": env, "home": home}

@@ -2,11 +2,11 @@
 
 import os
 import sys
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 from keelmirror.ecosystems.archive_files import folders_of
 from keelmirror.errors import KeelError
@@ -30,6 +30,7 @@ class Staging:
         self._packages: dict[str, Package] = {}  # by the folders that they are linked to
         self._others: set[str] = set()  # where anything else is staged, or may have been
         self.stamps: dict[str, tuple[int, int]] = {}  # by such folders, as the store gives them
+        self._is_kept = False
 
     def __enter__(self) -> Self:
         root = self._root
@@ -47,7 +48,8 @@ class Staging:
     def __exit__(self, *_: object) -> None:
         os.close(self._opened)
         with suppress(OSError):
-            clear_away(Path(self._folder))
+            if not self._is_kept:
+                clear_away(Path(self._folder))
 
     @property
     def scratch(self) -> str:
@@ -150,40 +152,97 @@ class Staging:
         if not os.path.samestat(os.fstat(self._opened), os.stat(self._tree)):
             raise KeelError(f"{self._folder} was deleted during the install: try again")
         with changes.committing():
-            renames = Renames(self._folder)
-            try:
-                self._commit(changes, renames)
-            except BaseException:
-                renames.undo()
-                raise
+            self._done = _swap(self._base, self._folder, changes.remove, changes.markers)
 
-    def _commit(self, changes: TreeChanges, renames: Renames) -> None:
-        waiting: dict[str, str] = {}  # where each new marker is, by its place
-        for number, path in enumerate(map(_inside, changes.markers)):
-            real, staged = f"{self._base}/{path}", f"{self._tree}/{path}"
-            stem, suffix = os.path.splitext(real)
-            is_record = suffix == ".dist-info"
-            if is_record and os.path.lexists(real):
-                renames.move(real, stem + GOING)
-            else:
-                renames.discard(real)
-            if os.path.lexists(staged):
-                waiting[real] = stem + COMING if is_record else f"{self._folder}/marker-{number}"
-                renames.merge(staged, waiting[real])
-        for path in changes.remove:
-            renames.discard(f"{self._base}/{_inside(path)}")
-        renames.merge(self._tree, self._base)
-        if stale := renames.stale_bytecode():
-            raise KeelError(
-                f"{stale} cannot be replaced, and Python would run it in place of the new code"
-                f"\nnext: remove {stale.parent}, or make it writable"
-            )
-        for path in changes.markers:
-            if path.endswith(".dist-info"):
-                renames.discard(f"{self._base}/{path.removesuffix('.dist-info')}{GOING}")
-        for real, marker in waiting.items():
-            renames.merge(marker, real)
-            os.utime(real)  # an installer distrusts one older than its tree
+    def keep_for_undoing(self, changes: TreeChanges) -> "Undo | None":
+        """After the commit. None if an installer is to change the tree, and nothing tells how."""
+        if not (changes.state or all(it.job for it in changes.commands)):
+            return None
+        start, done = len(self._base) + 1, self._done
+        added = [it[start:] for it in done.added if not it.startswith(f"{self._folder}/")]
+        earlier = {
+            path[start:].removesuffix(GOING) + ".dist-info" * path.endswith(GOING): saved
+            for path, saved in done.earlier.items()
+        }
+        self._is_kept = bool(earlier)
+        state = changes.state and (changes.state, changes.state())
+        has_scripts = any(it.job for it in changes.commands)
+        markers = [*changes.markers]
+        return Undo(self._base, self._folder, added, earlier, markers, state, has_scripts)
+
+
+class Undo(NamedTuple):
+    """Takes a commit back if the commands after it fail. It is pickled for the command's process.
+
+    Paths are relative to the base. What has gone waits in the staging `folder`.
+    """
+
+    base: str
+    folder: str
+    added: Sequence[str]
+    earlier: Mapping[str, str]
+    markers: Sequence[str]
+    state: tuple[Callable[[], object], object] | None  # as `TreeChanges` has it, and its value
+    has_scripts: bool
+
+    def run(self, *, is_refusal: bool) -> None:
+        """A tree whose script has only failed stays, as under its installer."""
+        is_ours = not self.state or self.state[0]() == self.state[1]
+        is_whole = all(map(os.path.lexists, self.earlier.values()))  # or another install has run
+        if is_ours and is_whole and (is_refusal or not self.has_scripts):
+            os.makedirs(tree := f"{self.folder}/undo/tree")
+            staged = Renames(tree)
+            for path, saved in sorted(self.earlier.items()):
+                staged.merge(saved, f"{tree}/{path}")
+            _swap(self.base, f"{self.folder}/undo", self.added, self.markers)
+
+    def forget(self) -> None:
+        with suppress(OSError):
+            clear_away(Path(self.folder))
+
+
+def _swap(base: str, folder: str, remove: Sequence[str], markers: Sequence[str]) -> Renames:
+    """Put the tree that is staged in a folder in place, wholly or not at all."""
+    renames = Renames(folder)
+    try:
+        _rename_all(renames, base, folder, remove, markers)
+    except BaseException:
+        renames.undo()
+        raise
+    return renames
+
+
+def _rename_all(
+    renames: Renames, base: str, folder: str, remove: Sequence[str], markers: Sequence[str]
+) -> None:
+    tree = f"{folder}/tree"
+    waiting: dict[str, str] = {}  # where each new marker is, by its place
+    for number, path in enumerate(map(_inside, markers)):
+        real, staged = f"{base}/{path}", f"{tree}/{path}"
+        stem, suffix = os.path.splitext(real)
+        is_record = suffix == ".dist-info"
+        if is_record and os.path.lexists(real):
+            renames.move(real, stem + GOING)
+        else:
+            renames.discard(real)
+        if os.path.lexists(staged):
+            waiting[real] = stem + COMING if is_record else f"{folder}/marker-{number}"
+            renames.merge(staged, waiting[real])
+    for path in remove:
+        renames.discard(f"{base}/{_inside(path)}")
+    if os.listdir(tree):
+        renames.merge(tree, base)
+    if stale := renames.stale_bytecode():
+        raise KeelError(
+            f"{stale} cannot be replaced, and Python would run it in place of the new code"
+            f"\nnext: remove {stale.parent}, or make it writable"
+        )
+    for path in markers:
+        if path.endswith(".dist-info"):
+            renames.discard(f"{base}/{path.removesuffix('.dist-info')}{GOING}")
+    for real, marker in waiting.items():
+        renames.merge(marker, real)
+        os.utime(real)  # an installer distrusts one older than its tree
 
 
 def _inside(path: str) -> str:

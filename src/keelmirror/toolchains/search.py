@@ -5,10 +5,13 @@ import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
+from keelmirror.config import home_path
+from keelmirror.disk import unseal
 from keelmirror.ecosystems.pins import (
     READ_ERRORS,
     Holding,
@@ -34,6 +37,7 @@ _KERNEL = ("/proc", "/sys")  # /dev has folders of ordinary files too
 _VERSION_CONTROL = (".git", ".hg", ".svn")
 _TEMPLATE = re.compile(rb"\{\{|\{%|<%")
 _THREADS = 4
+_STORED = re.compile(r"[0-9a-f]{64}\.tgz")
 _TOO_LARGE = f"it is over {MAX_FILE_BYTES >> 30} GiB, the most that can be published"
 
 
@@ -297,6 +301,9 @@ class _Search:
     def _visit(self, folder: _Folder, entries: list[os.DirEntry[str]], root: Path) -> list[_Folder]:
         """Reads what is in a folder, and gives the folders in it."""
         path, names = Path(folder.path), {entry.name for entry in entries}
+        if folder.name == "store" and not self._within and _is_keels_store(path, names):
+            self._skip(path, "it is keel's own store, whose packages are judged at each use")
+            return []
         covered, packages, loose = set[str](), set[str](), set[str]()
         for found in filter(None, (it.folder(path, folder.name, names) for it in self._finders)):
             covered.update(found.covered)
@@ -412,3 +419,14 @@ def _is_kernels(real: Path) -> bool:
 
 def _is_plain(pin: Pin) -> bool:
     return not pin.release or f"{pin.release.project}{pin.release.version}".isprintable()
+
+
+def _is_keels_store(folder: Path, names: set[str]) -> bool:
+    """Of this KEEL_HOME, or of another, whose archives have a table before them."""
+    if folder.resolve() == (home_path() / "store").resolve():
+        return True
+    with suppress(*READ_ERRORS):
+        if stored := next(filter(_STORED.fullmatch, names), None):
+            with open_regular(folder / stored) as file:
+                return bool(unseal(1, file.read(int.from_bytes(file.read(2))), stored))
+    return False

@@ -1,8 +1,8 @@
 """Tying the files that are locked without a SHA-256 to one, for `keel check`.
 
 A stop of some bytes is by their SHA-256. So a locked file is cleared only if its hash shows it to
-be a file of the catalog, or if its bytes are at hand. Any other hash leaves the check incomplete.
-Only an entry without a hash is just named as skipped.
+be a file of the catalog, or if its bytes are at hand. Any other leaves the check incomplete, with a
+hash or without one.
 """
 
 import os
@@ -67,7 +67,9 @@ class LockedFiles:
                 if pin in lacking or (release in causes and not files[pin]):
                     cause = f"{cause.format(release)}, so its SHA-256 was not checked"
                     self._unread(holding.path, cause)
-                elif not files[pin] and release.ecosystem in upstreams:
+                elif not files[pin] and release.ecosystem not in upstreams:
+                    unknown += [release] * pin.required
+                elif not files[pin]:
                     is_compared = pin.installed and release.ecosystem == "pypi"  # by its files
                     unknown += [release] * (
                         not is_compared and (pin.installed or pin not in public)
@@ -214,7 +216,7 @@ class LockedFiles:
                     self._unread(holding.path, _OTHER_HASH.format(release))
                 else:
                     is_upstreams = is_public and release.ecosystem in dict(self._registries or ())
-                    has_bytes = pin.integrity or (pin.installed and is_upstreams)
+                    has_bytes = pin.integrity or not pin.installed or is_upstreams
                     by_name.setdefault(Uncompared if has_bytes else Skipped, []).append(release)
             holdings[at] = holding._replace(pins=(*holding.pins, *more))
             for kind, releases in by_name.items():

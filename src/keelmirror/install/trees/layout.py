@@ -71,6 +71,8 @@ class InstallRequest(NamedTuple):
     has_ended: bool = False  # the installers have run, and only what they have left is judged
     environments: Mapping[str, Sequence[str]] = {}  # those of their commands
     began: int = 0  # with `has_ended`: when the first of them started, as files are dated
+    laid: Sequence[Target] = ()  # with `has_ended`: the archives and what builds have had
+    undoes: bool = False  # the command can take a commit back, if what follows it fails
     takes_leftovers: bool = False  # the command can take stopped ones out, and ask again
     taken_out: Sequence[str] = ()  # the releases for which it has done so
     was_refused: bool = False  # with `has_ended`: an installer has exited 3
@@ -130,6 +132,10 @@ class OutOfDate(KeelError):
 
 class CannotStay(Exception):
     """A package that was to stay must be laid after all, so the install starts afresh."""
+
+
+class StillNeeded(Exception):
+    """It says which package that stays needs one that has been taken out."""
 
 
 class TreeChanged(Exception):
@@ -266,6 +272,9 @@ class TreeChanges(NamedTuple):
     committing: Callable[[], AbstractContextManager[None]] = nullcontext  # while the tree changes
     unverified: Sequence[str] = ()  # allowed releases whose files stay as a build has left them
     built: Sequence[str] = ()  # the packages of `lay_built`, as the summary names them
+    # It changes if an installer changes the tree, after which the commit cannot be taken back.
+    state: Callable[[], object] | None = None
+    environments: Mapping[str, Sequence[str]] = {}  # as a command's, if it has none
 
 
 class BuildTools(Protocol):
@@ -275,6 +284,9 @@ class BuildTools(Protocol):
     gate: "Relay"
     is_alone: bool  # no other tree is to change, which a project's build might need
     used: set[Target]  # the builds' requirements. The install is refused if one gets stopped
+
+    async def verdict(self) -> None:
+        """A first one on the install's own archives. Raises Refused."""
 
     def new_folder(self) -> Path:
         """A name that is free. The folder goes with the install, or after a kill when pruning."""
@@ -308,6 +320,7 @@ class Layout(ABC):
     least_age = "a day"  # that its installer allows
     runs_commands = False  # whether that is likely, so that the gate should start meanwhile
     builds = False  # it has `work_beside`
+    builds_first = False  # and that must end before anything is staged, since it could pack that
 
     @abstractmethod
     def hand_over(self, reason: str) -> Unsupported:

@@ -21,7 +21,8 @@ class Renames:
     def __init__(self, trash: str) -> None:
         self._trash = trash
         self._undoing: list[Callable[[], object]] = []
-        self._earlier: dict[str, str] = {}  # where what was at a path is kept
+        self.earlier: dict[str, str] = {}  # where what was at a path is kept
+        self.added: list[str] = []  # the files and whole folders that `merge` has put in place
         self._kept_caches: set[Path] = set()  # each __pycache__ that could not be changed
 
     def undo(self) -> None:
@@ -38,7 +39,7 @@ class Renames:
         try:
             if os.path.lexists(path):
                 self.move(path, saved := self._in_trash(), is_going=True)
-                self._earlier[path] = saved
+                self.earlier[path] = saved
         except PermissionError:
             if not _is_cached_bytecode(path):
                 raise
@@ -51,7 +52,7 @@ class Renames:
         """A file that had to stay, and that has the date and size of a source that has changed."""
         for compiled in (it for cache in self._kept_caches for it in cache.glob("*.pyc")):
             source = compiled.parent.with_name(f"{compiled.name.partition('.')[0]}.py")
-            if not (earlier := self._earlier.get(str(source))):
+            if not (earlier := self.earlier.get(str(source))):
                 continue
             with suppress(OSError):
                 status = source.stat()
@@ -95,13 +96,18 @@ class Renames:
         """Folders are merged, and files are replaced."""
         try:
             if not os.path.lexists(to):
+                top = to
+                while not os.path.isdir(above := os.path.dirname(top)):
+                    top = above
                 self._make_folder(os.path.dirname(to))
                 self.move(source, to)
+                self.added.append(top)
             elif is_folder(source) and os.path.isdir(to):
                 for name in os.listdir(source):
                     self.merge(f"{source}/{name}", f"{to}/{name}")
             else:
                 self._replace(source, to)
+                self.added.append(to)
         except PermissionError:
             if not _is_cached_bytecode(to):
                 raise
@@ -118,7 +124,7 @@ class Renames:
         except OSError:
             self.move(to, saved := self._in_trash())
             self.move(source, to)
-        self._earlier[to] = saved
+        self.earlier[to] = saved
 
 
 def is_folder(path: str) -> bool:
@@ -143,6 +149,20 @@ def clear_away(folder: Path) -> None:
     names = re.compile(rf"{re.escape(folder.name)}(\.left-[0-9a-f]{{8}})?")
     with suppress(OSError):
         for name in filter(names.fullmatch, os.listdir(folder.parent)):
-            shutil.rmtree(folder.parent / name, ignore_errors=True)
+            shutil.rmtree(path := folder.parent / name, ignore_errors=True)
+            if os.path.isdir(path):  # a script may have made read-only folders, as Go does
+                _open_up(str(path))
+                shutil.rmtree(path, ignore_errors=True)
     if os.path.lexists(folder):
         folder.rename(f"{folder}.left-{os.urandom(4).hex()}")
+
+
+def _open_up(top: str) -> None:
+    folders = [top]
+    for folder in folders:
+        with suppress(OSError):
+            if is_folder(folder):
+                os.chmod(folder, 0o700)
+                folders += (
+                    it.path for it in os.scandir(folder) if it.is_dir(follow_symlinks=False)
+                )

@@ -88,7 +88,7 @@ def read_archive(
     if own or inside or known != "content":
         pins = [it._replace(digests=(digest_of(path),), local=True) for it in own or [Pin(None)]]
     found = Contents((*pins, *inside), note)
-    if is_data and any(reader.may_be_bundle for reader in readers):
+    if is_data and (has_archives or any(reader.may_be_bundle for reader in readers)):
         return found._replace(unpack_as="package")
     if is_data or not tops:
         return found

@@ -46,6 +46,7 @@ _LIST = re.compile(
     r'"(bomFormat|spdxVersion)"|<spdxVersion>|(SPDXVersion|spdxVersion): '
     r"|cyclonedx\.org/schema|spdx\.org/rdf"
 )
+SOURCE = "keel:source"  # the property of a folder or a commit in a bill of keel's own
 _NOT_SPACE = re.compile(r"\S")
 _SHA256 = re.compile(r"[0-9a-fA-F]{64}")
 
@@ -79,7 +80,7 @@ def read_sbom(path: Path) -> Reading:
         file = release.version and entry.qualifiers.get("file_name")
         for pin in [Pin(release, filenames=(file,))] if file else finder.listed(release, entry):
             pins[pin._replace(digests=digests)] = None
-    if others == len(entries):
+    if others == len(entries) and not any(it.url == SOURCE for it in entries):
         yield Unread(path, "none of its entries has a package URL of keel's ecosystems")
     elif others:
         yield Skipped(path, f"{others:,} of its entries are no packages of keel's ecosystems")
@@ -191,7 +192,10 @@ def _require(version: object, major: str) -> None:
 
 def _components(components: list[Any]) -> Iterator[ListEntry]:
     for it in components:
-        if it.get("type") != "file" or it.get("purl"):
+        is_source = any(each.get("name") == SOURCE for each in it.get("properties") or ())
+        if is_source and not it.get("purl"):
+            yield ListEntry(SOURCE)
+        elif it.get("type") != "file" or it.get("purl"):
             hashes = [
                 h.get("content", "") for h in it.get("hashes", ()) if h.get("alg") == "SHA-256"
             ]

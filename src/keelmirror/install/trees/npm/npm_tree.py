@@ -56,7 +56,8 @@ _DEFAULTS: dict[str, Any] = {
     "location": "user",
     "umask": "0",
     "allow-directory": "all",
-    **dict.fromkeys(("bin-links", "workspaces", "rebuild-bundle"), True),
+    "workspaces": "unset",  # even `true` leaves out the root
+    **dict.fromkeys(("bin-links", "rebuild-bundle"), True),
     **dict.fromkeys(("global", "global-style", "legacy-bundling", "install-links", "force")),
     **dict.fromkeys(("workspace", "dry-run", "package-lock-only", "extension-file")),
     **dict.fromkeys(("strict-peer-deps", "strict-npmrc", "link")),

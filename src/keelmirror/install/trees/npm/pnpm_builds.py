@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Collection, Iterable, Mapping
+from graphlib import CycleError, TopologicalSorter
 
 from keelmirror.install.trees.npm.commands import PackageFiles
 from keelmirror.install.trees.npm.machine import this_platform
@@ -83,10 +84,6 @@ class PnpmBuilds:
         def needs(key: str) -> Iterable[str]:
             return (it for it in plan.slots[key].needs.values() if it in plan.slots)
 
-        def linked(folder: str) -> Iterable[str]:
-            links = (it for it in plan.importers[folder].values() if it.startswith(LINK))
-            return (it for link in links if (it := link[len(LINK) :]) in plan.importers)
-
         direct = {it for each in plan.importers.values() for it in each.values()} & {*plan.slots}
         packages = {
             key: Build(
@@ -96,9 +93,44 @@ class PnpmBuilds:
         }
         projects = {
             folder: Build(folder, events[folder == "." and self._pnpm.major > 10 :], after, path)
-            for folder, after in _ordered(folders, plan.importers, linked).items()
+            for folder, after in self._after(plan, folders).items()
         }
         return self._job(packages, projects, commands, built, ended)
+
+    def knows_order(self, plan: PnpmPlan, folders: Collection[str]) -> bool:
+        """Of these folders' scripts. Each version of pnpm breaks a cycle in its own way."""
+        if len(folders) < 2:
+            return True
+        if self._pnpm.settings.get("reverse") or self._pnpm.settings.get("sort") is False:
+            return False
+        try:
+            TopologicalSorter(self._members_needs(plan)).prepare()
+        except CycleError:
+            return False
+        return True
+
+    def _after(self, plan: PnpmPlan, folders: Collection[str]) -> dict[str, frozenset[str]]:
+        """The folders that each waits for. pnpm 10 ends each level before it starts the next."""
+        if len(folders) < 2:
+            return dict.fromkeys(folders, frozenset())
+        needs = self._members_needs(plan)
+        if self._pnpm.major > 10:
+            return _ordered(folders, needs, needs.__getitem__)
+        found: dict[str, frozenset[str]] = {}
+        (levels := TopologicalSorter(needs)).prepare()
+        while level := levels.get_ready():
+            found |= dict.fromkeys(sorted({*level}.intersection(folders)), frozenset(found))
+            levels.done(*level)
+        return found
+
+    def _members_needs(self, plan: PnpmPlan) -> dict[str, set[str]]:
+        """pnpm goes by the manifests, so also by peers and by what this install leaves out."""
+        found = {}
+        for folder, installed in plan.importers.items():
+            links = {it[len(LINK) :] for it in installed.values() if it.startswith(LINK)}
+            links |= self._pnpm.members_named_by(folder, plan.importers)
+            found[folder] = (links & plan.importers.keys()) - {folder}
+        return found
 
     def first_scripts(self, events: Iterable[str]) -> PnpmScripts:
         """The root's, before the tree changes."""

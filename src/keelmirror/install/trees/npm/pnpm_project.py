@@ -7,6 +7,7 @@ import re
 import time
 from binascii import b2a_base64
 from collections import defaultdict
+from collections.abc import Collection
 from contextlib import suppress
 from fnmatch import fnmatchcase
 from functools import cached_property, partial
@@ -290,6 +291,21 @@ class PnpmProject(PnpmSettings):
             with suppress(OSError, ValueError):
                 allowed += listed(json.loads(read_text(self._project.root / str(path))))
         return {it[:1] + it[1:].partition("@")[0] for it in map(str, allowed)}
+
+    def members_named_by(self, folder: str, members: Collection[str]) -> set[str]:
+        """The folders that its manifest's dependencies of any kind stand for."""
+        manifest, found = self._project.manifest(folder), set[str]()
+        stated = (_texts(manifest.get(kind)) for kind in ("peerDependencies", *NEEDS))
+        for alias, spec in (it for each in stated for it in each.items()):
+            if spec.startswith("catalog:"):
+                spec = str(self._catalog(spec[8:].strip()).get(alias))
+            if _PATH.match(spec):
+                found.add(os.path.normpath(os.path.join(folder, spec.split(":", 1)[-1])))
+            elif spec.startswith("workspace:") or self.settings.get("link-workspace-packages"):
+                name, versions = _asked_for(alias, spec)
+                named = (it for it in members if self._project.manifest(it).get("name") == name)
+                found.update(it for it in named if _fits(self._project.manifest(it), versions))
+        return found
 
     def is_version(self, wanted: object) -> bool:
         return not wanted or satisfies(self.version, str(wanted), True)

@@ -132,6 +132,7 @@ class PnpmLayout(Layout):
         self._bins = CommandFolders(str(self.base), pnpm.major, bool(pnpm.private), self._modules)
         own = (PackageFolder(self.base / it) for it in self._scripted)
         self._is_for_pnpm = not builds or any(map(builds.lacks_node_gyp, own))  # to run the scripts
+        self._is_for_pnpm |= bool(builds and not builds.knows_order(plan, self._scripted))
         self._unreviewed: set[str] = set()  # keys with scripts that are neither allowed nor denied
         self._left_to_pnpm = set(plan.bound)
         self._own_commands: list[Path] = []

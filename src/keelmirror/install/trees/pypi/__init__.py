@@ -66,8 +66,12 @@ class PyPILockfiles(Lockfiles):
 
     def left_installed(self, request: "InstallRequest") -> "Sequence[Holding]":
         from keelmirror.install.trees.pypi.environments import held_in
+        from keelmirror.install.trees.pypi.leftovers import installed_in, require_unneeded
 
-        return [it for each in self._environments(request) for it in held_in(*each)]
+        environments = [*self._environments(request)]
+        for root, _ in environments if request.taken_out and not request.was_refused else ():
+            require_unneeded(request.taken_out, installed_in(root))
+        return [it for each in environments for it in held_in(*each)]
 
     def removal(
         self, request: "InstallRequest", roots: Sequence[Path], place: Path, release: "Target"

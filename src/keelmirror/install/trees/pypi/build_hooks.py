@@ -5,6 +5,7 @@ It loads the backend once, and forks, so that each hook has a process in which n
 
 from __future__ import annotations
 
+import fcntl
 import gc
 import marshal
 import os
@@ -29,8 +30,19 @@ def _hear(folder: str, name: str) -> Any:
         return marshal.load(file)
 
 
+def _take_turn(uvs_lock: str) -> None:
+    """At the source folder, until this process ends. Backends keep their work there."""
+    for path, flags in ((".", os.O_RDONLY), (uvs_lock, os.O_RDONLY | os.O_CREAT)):
+        try:  # noqa: SIM105 (contextlib is slow to import)
+            fcntl.flock(os.open(path, flags, 0o666), fcntl.LOCK_EX)
+        except OSError:  # uv, too, goes on without it
+            pass
+
+
 def _main(folder: str) -> int:
-    name, paths, kind, has, step = _hear(folder, JOB)
+    name, paths, kind, has, step, uvs_lock = _hear(folder, JOB)
+    if uvs_lock and step != ASK:  # which runs beside this install's own build
+        _take_turn(uvs_lock)
     sys.path[:] = [*paths, *filter(None, sys.path)]
     module, _, attributes = name.partition(":")
     gc.disable()  # imports make no garbage

@@ -28,7 +28,13 @@ from keelmirror.ecosystems.pypi import PyPI
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError, Refused
 from keelmirror.install.threads import in_thread, together
-from keelmirror.install.trees.layout import BuildTools, InstallRequest, LockedArchive, StoredPackage
+from keelmirror.install.trees.layout import (
+    BuildTools,
+    InstallRequest,
+    LockedArchive,
+    StoredPackage,
+    find_program,
+)
 from keelmirror.install.trees.pypi import build_hooks
 from keelmirror.install.trees.pypi.build_choices import Choices
 from keelmirror.install.trees.pypi.build_environments import BackendCompiler, BuildEnvironment
@@ -41,6 +47,7 @@ from keelmirror.install.trees.pypi.build_hooks import (
     JOB,
     REQUIRED,
 )
+from keelmirror.install.trees.pypi.folder_locks import uvs_lock
 from keelmirror.install.trees.pypi.interpreters import Interpreter, NeedsInstaller, output_of
 from keelmirror.install.trees.pypi.markers import normal_name
 from keelmirror.install.trees.pypi.sources import BuildRules, Source, is_catalogs
@@ -53,7 +60,7 @@ _LEGACY, _ITS_REQUIREMENT = "setuptools.build_meta:__legacy__", "setuptools>=40.
 # asked, but beside the build. See journal/round-trips-of-a-build.md.
 _USUAL_MORE = {"hatchling.build": ["editables~=0.3"]}
 _HOOKS = Path(build_hooks.__file__).read_text()  # or the gate would judge keel's own environment
-_MARK = "keel-builds"  # in the caches of `keel run`
+_MARKS = "keel-wheels"
 _BUILDS_KEPT = 200
 _FAILURES = (
     *(KeelError, OSError, EOFError, ValueError, LookupError, TypeError, AttributeError),
@@ -72,7 +79,7 @@ class _Kept(msgspec.Struct):
 
     filename: str
     requirements: list[Target]
-    mark: str
+    marks: list[str]  # in the caches of `keel run`, by their paths from the folder of all those
 
 
 class _LastBuild(msgspec.Struct):
@@ -151,13 +158,14 @@ class Builder:
         await delivery.final_check.run()
         folder = self._beside.new_folder()
         top = await in_thread(extract, entry, delivery.content(entry), folder)
-        marking = asyncio.create_task(self._mark())  # which the first hook's start comes after
+        marking = asyncio.create_task(self._mark(source))  # before the first hook starts
         try:
             built, content = await self._from_folder(source, top)
+            await marking
         finally:
             marking.cancel()
-        if self._rules.keeps_wheels and (mark := marking.result()):
-            note = _Kept(built.wheel.filename or "", [*built.requirements], mark)
+        if self._rules.keeps_wheels and (marks := marking.result()):
+            note = _Kept(built.wheel.filename or "", [*built.requirements], marks)
             files = {"wheel": content, "note": msgspec.msgpack.encode(note)}
             with suppress(KeelError, OSError):
                 await in_thread(self._beside.keep, entry, self._kept_as, files)
@@ -168,25 +176,41 @@ class Builder:
         if not (kept := await in_thread(self._beside.made_from, digest, self._kept_as)):
             return None
         files = await in_thread(kept.read_checked, ("wheel", "note"))
-        note = msgspec.msgpack.decode(files["note"], type=_Kept)
         try:
+            note = msgspec.msgpack.decode(files["note"], type=_Kept)
             await self._client.allowed(note.requirements) if note.requirements else ()
-        except Refused:
+        except (Refused, msgspec.ValidationError):  # or an earlier release has kept it
             return None
         built = await in_thread(self._read, source, note.filename, files["wheel"])
-        is_current = note.mark == await self._mark()
+        caches = _caches_in(await self._beside.gate.variables())
+        is_current = all(os.path.lexists(caches / it) for it in note.marks)
         return built._replace(requirements=note.requirements) if is_current else None
 
-    async def _mark(self) -> str:
-        """A build may also download, as Cargo does. A stop of anything that has come that way
-        empties this folder, and then no wheel that was built before counts.
+    async def _mark(self, source: Source) -> list[str]:
+        """A kept wheel counts for as long as these are there. The first goes with a stop of
+        anything that has come through `keel run`, which a build may download, as Cargo does. The
+        others go when the installer is told to clean its cache, or to forget this project.
         """
         with suppress(OSError, KeyError):
-            path = f"{(await self._beside.gate.variables())['XDG_CACHE_HOME']}/{_MARK}"
-            with suppress(FileExistsError):
-                os.symlink(os.urandom(16).hex(), path)
-            return os.readlink(path)
-        return ""
+            env, own = await self._beside.gate.variables(), f"keel-{os.urandom(8).hex()}"
+            marks = [Path(env["XDG_CACHE_HOME"], _MARKS, own)] * self._rules.keeps_wheels
+            if marks and self._rules.installer == "pip":
+                wheel = f"{source.name.replace('-', '_')}-{source.version}-py3-none-any.whl"
+                marks.append(Path(env["PIP_CACHE_DIR"], "wheels", own, wheel))
+            for mark in marks:  # at once, since the build is about to start
+                _make_mark(mark)
+            if marks and self._rules.installer == "uv":
+                for folder in await in_thread(self._uvs_sdists, Path(env["UV_CACHE_DIR"])):
+                    marks.append(_make_mark(folder / "pypi" / source.name / own))
+            return [os.path.relpath(it, _caches_in(env)) for it in marks]
+        return []
+
+    def _uvs_sdists(self, cache: Path) -> list[Path]:
+        """The name of that folder depends on uv's version, and any use of the cache makes it."""
+        if uv := find_program("uv", self._request.env, self._request.folder):
+            quiet = "--no-project", "--no-config", "--offline", f"--cache-dir={cache}"
+            output_of(self._request, uv, "python", "find", *quiet, self._interpreter.executable)
+        return [*cache.glob("sdists-v*")]
 
     async def _from_folder(self, source: Source, folder: Path) -> tuple[Built, bytes]:
         """With the wheel's bytes."""
@@ -300,7 +324,6 @@ class _Build:
         source, backend, gate = self._source, self._backend, self._tools[-1].gate
         kind, out = "editable" if source.is_editable else "wheel", environment.root.parent
         job = backend.name, [*backend.paths], kind, [*backend.requires], step
-        (out / JOB).write_bytes(marshal.dumps(job, 2))
         argv = [environment.python, "-c", _HOOKS, str(out)]
 
         async def judge(folder: str) -> int:
@@ -312,11 +335,26 @@ class _Build:
             env = _variables(await gate.variables(), environment.root)
             if self._rules.installer == "pip":
                 env.pop("PYTHONPATH", None)
+            lock = ""
+            if isinstance(source.place, Path):  # the user's, into which a backend may write
+                await self._tools[-1].verdict()
+                lock = uvs_lock(self._folder, env)
+            (out / JOB).write_bytes(marshal.dumps((*job, lock), 2))
             return await gate.run(argv, str(self._folder), env)
 
         folders = environment.folders_of_packages if environment.is_first else []
         if (await together([build(), *map(judge, folders)]))[0]:
             raise NeedsInstaller(f"the build of {self._folder} has failed")
+
+
+def _caches_in(gated: Mapping[str, str]) -> Path:
+    return Path(gated["XDG_CACHE_HOME"]).parent
+
+
+def _make_mark(path: Path) -> Path:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.symlink_to(os.devnull)
+    return path
 
 
 def _variables(gated: Mapping[str, str], root: Path) -> dict[str, str]:

@@ -23,6 +23,7 @@ from keelmirror.toolchains.pypi.scan.lockfiles import LockedFile, read_lock
 from keelmirror.toolchains.pypi.scan.requirements import (
     CONSTRAINTS,
     EDITABLES,
+    FOR_ONE_BUILD,
     INCLUDES,
     INDEXES,
     holds_lock,
@@ -281,7 +282,8 @@ def _adds_no_source(option: str, value: str) -> bool:
     if option == "--only-binary":
         return ":none:" not in value
     if option:
-        return option in ("--no-index", "--require-hashes") or bool(_HARMLESS.fullmatch(option[2:]))
+        is_plain = option in ("--no-index", "--require-hashes", *FOR_ONE_BUILD)
+        return is_plain or bool(_HARMLESS.fullmatch(option[2:]))
     return bool(parse_dependency(value))
 
 

@@ -30,6 +30,7 @@ from keelmirror.install.trees.pypi.build_inputs import BuildInputs
 from keelmirror.install.trees.pypi.bytecode import Compiler, dated
 from keelmirror.install.trees.pypi.environments import Distribution, VirtualEnvironment, held_in
 from keelmirror.install.trees.pypi.interpreters import NeedsInstaller
+from keelmirror.install.trees.pypi.leftovers import require_unneeded
 from keelmirror.install.trees.pypi.receipt import Origin, Receipt
 from keelmirror.install.trees.pypi.removal import changing, paths_to_remove
 from keelmirror.install.trees.pypi.sources import BuildRules, Source
@@ -183,6 +184,8 @@ class PythonLayout(Layout):
             self._kept.discard(name)
             self.to_build.append(source)
             self.builds = True
+            if isinstance(source.place, Path) and not source.is_editable:
+                self.builds_first |= self.root.resolve().is_relative_to(source.place.resolve())
             self.runs_commands |= not source.own_backend
 
     async def work_beside(self, beside: BuildTools) -> None:
@@ -333,6 +336,8 @@ class PythonLayout(Layout):
                 commands = self.fallback.because(reason, verified)[-1:]
         if not (commands or environment.is_new):  # an installer may yet replace the others
             self._staying = held_in(self.root, verified, [it.name for it in old])
+            others = (it for it in environment.installed.values() if it not in old)
+            require_unneeded(self.request.taken_out, [*others], self.wheels)
         markers = [f"{self._site}/{it}" for it in dict.fromkeys(infos) if is_merged]
         going = [it.name for it in old]
         noting = partial(_note_builds, self.receipt, self._built, self._made_by, names, going)
@@ -344,6 +349,8 @@ class PythonLayout(Layout):
             commands=commands,
             after_commands=noting if commands else None,
             warnings=warnings,
+            state=partial(_records_in, self.root),
+            environments={} if commands else {str(self.root): verified},
             committing=partial(
                 self._committing, old_files, [it[0] for it in self._skeleton.result()]
             ),
@@ -512,3 +519,7 @@ def _note_builds(
     """Once the installer has run for these."""
     inputs.note_installers(names, renewed)
     receipt.save_built(sdists)
+
+
+def _records_in(root: Path) -> object:
+    return {str(it): it.lstat().st_ino for it in root.glob("lib*/*/site-packages/*-info")}

@@ -11,6 +11,7 @@ from keelmirror.ecosystems.npm.document import parse_json
 from keelmirror.ecosystems.pins import READ_ERRORS, read_bytes
 from keelmirror.ecosystems.targets import Target
 from keelmirror.toolchains.npm.scan.installed import packages_below, stated_in
+from keelmirror.toolchains.npm.scan.records import InstallRecords
 from keelmirror.toolchains.scan.dependency_graph import DependencyGraph, Described
 
 _KINDS = "dependencies", "optionalDependencies", "peerDependencies"
@@ -40,9 +41,20 @@ def add_modules(graph: DependencyGraph, members: Iterable[Path]) -> None:
             carriers += [f"{folder}/node_modules/"] * bool(bundles)
         elif folder in own:
             graph.direct |= needs
-    for folder in seen - own - elsewhere:
-        if not folder.startswith(tuple(carriers)) and (release := _release(folder)):
-            graph.packages[release].is_from_registry = True
+    records = InstallRecords(Path(it, "node_modules") for it in own)
+    for folder in seen - own:
+        if (release := _release(folder)) and not _is_source(folder, records):
+            (described := graph.packages[release]).is_release = True
+            is_plain = folder not in elsewhere and not folder.startswith(tuple(carriers))
+            described.is_from_registry |= is_plain
+
+
+def _is_source(folder: str, records: InstallRecords) -> bool:
+    """As `keel check` has it."""
+    if "/node_modules/" not in folder and "/.store/" not in folder:
+        return True
+    tests = records.source_of, records.is_from_source, records.is_buns_source
+    return any(it(folder) for it in tests)
 
 
 def _manifest(folder: str) -> dict[str, Any]:

@@ -21,7 +21,7 @@ def _reading(path: Path, found: Iterable[tuple[str, str]]) -> Reading:
 
 
 def settings(path: Path) -> Reading:
-    return _reading(path, _JOINED.findall(_COMMENT.sub("", text_of(path))))
+    return _reading(path, _JOINED.findall(_COMMENT.sub("", text_of(path)).replace("npm:/", "npm:")))
 
 
 def manifest(path: Path) -> Reading:

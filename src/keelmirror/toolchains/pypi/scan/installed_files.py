@@ -50,7 +50,7 @@ def packages_in(holding: Holding) -> Iterator[InstalledPackage]:
             pins = (holdings.installed(info) or holdings.misnamed(info)) if is_record else ()
             if pins and pins[0].release in wanted:
                 pin = next((it for it in pins if it.digests), pins[0])
-                if not _needs_no_archive(info, pin):
+                if not (_needs_no_archive(info, pin) or _is_vendored(info)):
                     found = InstalledPackage(info, pin, partial(_files_of, info), stamp_of(info))
                     yield found._replace(is_installer=_is_only_pip(info, pin))
 
@@ -63,6 +63,22 @@ def _is_only_pip(info: Path, pin: Pin) -> bool:
             points = read_bytes(info / ENTRY_POINTS) if (info / ENTRY_POINTS).exists() else b""
             is_plugin = b"[" in points.replace(b"[console_scripts]", b"")  # which others load
             return bool(names) and all(map(own.fullmatch, names)) and not is_plugin
+    return False
+
+
+def _is_vendored(info: Path) -> bool:
+    """Whether all its files are those of an installed package around it, and compared with that."""
+    for site in () if info.parent.name.endswith("-packages") else info.absolute().parents[1:]:
+        if site.name.endswith("-packages") or any(site.glob("*.dist-info")):
+            below = os.path.relpath(info.parent, site)
+            own = {os.path.normpath(f"{below}/{name}") for name in _files_of(info)}
+            own = {it for it in own if os.path.lexists(site / it)}
+            own.add(f"{below}/{info.name}/METADATA")
+            for outer in site.glob("*.dist-info"):
+                with suppress(*READ_ERRORS):
+                    if holdings.installed(outer) and own <= {name for name, _ in recorded(outer)}:
+                        return True
+            return False
     return False
 
 

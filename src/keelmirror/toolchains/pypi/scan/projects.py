@@ -71,6 +71,12 @@ def declared(document: Table) -> Iterator[str]:
             yield f"{name}=={exact[1]}" if exact else name
 
 
+def with_extras(document: Table) -> Iterator[str]:
+    """The names in tables such as Poetry's, each with the extras that it asks for."""
+    for name, choices in _tabled(document):
+        yield from (f"{name}[{','.join(it['extras'])}]" for it in choices if it.get("extras"))
+
+
 def other_pins(document: Table) -> Iterator[str]:
     """Whatever reads as an exact requirement in the tables that keel does not know."""
     tools = (it for name, it in document.get("tool", {}).items() if name not in _TOOLS)

@@ -32,10 +32,12 @@ INCLUDES = ("-r", "--requirement", "--requirements")
 CONSTRAINTS = ("-c", "--constraint", "--constraints")
 EDITABLES = ("-e", "--editable")
 INDEXES = ("-f", "--find-links", "-i", "--index-url", "--extra-index-url", "--pypi-url")
+FOR_ONE_BUILD = ("-C", "--config-settings", "--global-option", "--install-option")
+_HASH = re.compile(r"--hash[= ]*+(\S*)")
 _VALUED = (
-    *(*INCLUDES, *CONSTRAINTS, *EDITABLES, *INDEXES, "-C", "--config-settings", "--hash"),
+    *(*INCLUDES, *CONSTRAINTS, *EDITABLES, *INDEXES, *FOR_ONE_BUILD, "--hash"),
     *("--no-binary", "--only-binary", "--trusted-host", "--use-feature"),
-    *("--all-releases", "--only-final", "--global-option", "--install-option"),
+    *("--all-releases", "--only-final"),
 )
 _FLAGS = ("--no-index", "--pre", "--prefer-binary", "--require-hashes", "--no-require-hashes")
 OPTIONS = (*_VALUED, *_FLAGS)
@@ -208,8 +210,13 @@ def _requirement_lines(
             options = list(_options_in(f"{text} {expanded(own_options, env)}")) or [("-", "")]
             yield from (RequirementLine(*each, written) for each in options)
         else:
-            hashes = re.findall(r"--hash[= ]*+(\S*)", own_options)
-            yield RequirementLine("", text, written, tuple(hashes))
+            yield RequirementLine("", text, written, tuple(_HASH.findall(own_options)))
+            if rest := _HASH.sub("", own_options).strip():
+                for name, value in _options_in(expanded(rest, env)):
+                    if (
+                        name in (*FOR_ONE_BUILD, "--hash") or name not in OPTIONS
+                    ):  # pip reads no other
+                        yield RequirementLine(name, value, written)
 
 
 def _options_in(line: str) -> Iterator[tuple[str, str]]:

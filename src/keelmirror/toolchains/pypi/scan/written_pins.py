@@ -17,6 +17,17 @@ from keelmirror.toolchains.scan.written_pins import text_of, written
 _NAME = r"(?<![\w.-])([A-Za-z0-9][\w.-]*+) *+(?:\[[\w ,.-]*+\])? *+"
 _PIN = re.compile(rf"{_NAME}\(? *+===? *+(v?\d[\w.!+-]*+)(?!\*)")
 _COMPUTED = re.compile(rf"{_NAME}===? *+(?:\{{|%s|%\(|\$|\Z)")
+_HOLE = "\0"  # in a program's text, for what it fills in
+_HOLES = re.compile(r"%(\(\w*+\))?[-+ #\d.]*+[sdrif]|\$?\{[^{}]*+\}|\$\w++")
+_WORD = r"[\w.!+\0-]"
+# A pin with a hole: as a word of a command, as a line by itself, or without its name.
+_WITH_HOLE = re.compile(
+    rf"(?:(?<!{_WORD})|^ *+)(?P<name>{_WORD}++)(?:\[[^]\n]*+\])?\(?===?(?P<version>{_WORD}++)(?!\*)"
+    rf"|^ *+(?P<spaced>{_WORD}++) *+(?:\[[^]\n]*+\])? *+\(? *+(?:[<>!~]=?[^,\n]*+, *+)*"
+    rf"===? *+(?P<rest>{_WORD}++) *+\)? *+(?:[;,].*)?$"
+    rf"|^ *+===? *+(?P<alone>[\d\0]{_WORD}*+)$",
+    re.MULTILINE,
+)
 _TABLED = re.compile(
     rf"""{_NAME}["']? *+= *+(?:\{{[^}}\n]*?version"? *+= *+)?["']== *+(\d[\w.!+-]*+)(?!\*)"""
 )
@@ -61,7 +72,8 @@ def setup_cfg(path: Path) -> Reading:
         or (section == "options" and "_require" in key and not key.startswith("python"))
         for line in value.splitlines()
     ]
-    return written(path, (*_required(lines), *pins_in(text)))
+    computed = _computed(_HOLES.sub(_HOLE, "\n".join(lines)))
+    return written(path, (*_required(lines), *pins_in(text)), computed)
 
 
 def program(path: Path) -> Reading:
@@ -71,18 +83,55 @@ def program(path: Path) -> Reading:
             nodes = list(ast.walk(ast.parse(read_bytes(path))))
     except (SyntaxError, MemoryError) as error:
         raise ValueError(f"it is not in a Python that keel can parse: {error}") from None
-    remarks = {id(it.value) for it in nodes if isinstance(it, ast.Expr)}
-    texts = [text for it in nodes if id(it) not in remarks and (text := _string(it))]
+    passed = {id(it.value) for it in nodes if isinstance(it, ast.Expr) and _string(it.value)}
+    named = [it for it in nodes if isinstance(it, ast.keyword | ast.Assign)]
+    passed.update(id(it.value) for it in named if "python" in _name_of(it) and _string(it.value))
+    texts = [text for it in nodes if id(it) not in passed and (text := _text(it, passed))]
     lists = (
         it
-        for node in nodes
-        if isinstance(node, ast.keyword | ast.Assign) and "require" in _name_of(node)
+        for node in named
+        if "require" in _name_of(node)
         for it in ast.walk(node.value)
         if isinstance(it, ast.List | ast.Tuple)
     )
     listed = _required([_string(it) for each in lists for it in each.elts])
-    computed = (found[1] for it in texts if (found := _COMPUTED.match(it)))
-    return written(path, (*listed, *(pin for it in texts for pin in pins_in(it))), computed)
+    whole = (re.sub(rf"(?<!{_WORD}){_WORD}*\0{_WORD}*", _HOLE, it) for it in texts)
+    pins = (pin for it in whole for pin in pins_in(it))
+    return written(path, (*listed, *pins), (name for it in texts for name in _computed(it)))
+
+
+def _computed(text: str) -> Iterator[str]:
+    for found in _WITH_HOLE.finditer(text):
+        name = found["name"] or found["spaced"] or _HOLE
+        version = found["version"] or found["rest"] or found["alone"]
+        if _HOLE in name + version and re.match(r"v?[\d\0]", version):
+            yield "a requirement" if _HOLE in name else name
+
+
+def _text(node: ast.AST, parts: set[int]) -> str:
+    """What a text becomes, however it is put together. It adds the nodes in that to `parts`."""
+    match node:
+        case ast.JoinedStr(values):
+            pieces = values
+        case ast.BinOp(left, ast.Add(), right):
+            pieces = [left, right]
+        case ast.Call(ast.Attribute(between, "join")) if re.fullmatch(
+            " ?=== ?| ?== ?", _string(between)
+        ):
+            return f"{_HOLE}=={_HOLE}"
+        case _:
+            text = _HOLES.sub(_HOLE, _string(node))
+            return re.sub(r"(?<=[\w\]])( *+===? *+)\Z", rf"\1{_HOLE}", text)
+    parts.update(id(it) for it in pieces if isinstance(it, ast.Constant | ast.JoinedStr))
+    return "".join(_piece(it, parts) for it in pieces)
+
+
+def _piece(node: ast.AST, parts: set[int]) -> str:
+    if isinstance(node, ast.Constant):
+        return _HOLES.sub(_HOLE, _string(node))
+    if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Add):
+        parts.add(id(node))
+    return _text(node, parts) or _HOLE
 
 
 def _string(node: ast.AST) -> str:
