@@ -33,13 +33,6 @@ env -i KEEL_CONFIG=/client.toml "$(command -v unshare)" --map-user=54321 --map-g
 
 
 @pytest.fixture(scope="module")
-def archive(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("dist")
-    run([sys.executable, "-m", "bundle.build", folder], cwd=CHECKOUT, timeout=550)
-    return next(folder.iterdir())
-
-
-@pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with running_cluster(base := tmp_path_factory.mktemp("keel"), tls=True) as cluster:
         for name in ("good", "bad"):

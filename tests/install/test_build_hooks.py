@@ -653,8 +653,9 @@ def test_builds_of_one_folder_take_turns(it, other):
     backend = '"setuptools.build_meta"\nbackend-path = ["."]'
     it.write("common/pyproject.toml", pyproject("common").replace('"toy_backend"', backend))
     it.write("common/setuptools/build_meta.py", "from toy_backend import *")
-    alone = "import time; os.mkdir('build'); time.sleep(2); os.rmdir('build')"
-    it.write("common/hook.py", f"try: {alone}\nexcept OSError: open('met', 'w')")
+    alone = "import time; os.mkdir('build'); time.sleep(4); os.rmdir('build')"
+    builds = "import traceback\nif 'build_wheel' in [it.name for it in traceback.extract_stack()]:"
+    it.write("common/hook.py", f"{builds}\n try: {alone}\n except OSError: open('met', 'w')")
     for name in "ab":
         rest = '[tool.uv]\npackage = false\nsources = { common = { path = "../common" } }'
         it.write(f"{name}/pyproject.toml", pyproject(name, ["common"], rest=rest))

@@ -62,7 +62,7 @@ def test_what_a_verified_wheel_vendors_is_known_and_nothing_else_beside_it(site,
     unpack(wheel(it.folder, f"{it.name}added"), it.site / "own/_vendor")
     said = it.keel("check", ".", code=1).stderr
     assert f"{it.name}added" in said and "1 of its packages" in said
-    site.cluster.revoke(f"pkg:pypi/{inner}@1.0")
+    site.cluster.revoke(f"pkg:pypi/{inner}@1.0", code=5)  # by name, as it is unlisted
     it.keel("check", ".", code=3)
 
 

@@ -73,11 +73,14 @@ def test_the_tree_stays_locked_until_the_script_of_an_interrupted_install_has_en
         install.send_signal(signal.SIGINT)
         eventually((it.project / "told").exists)
         assert "has been at work" in it.keel("install", "--timeout=1", code=1).stderr
+        (it.project / "go").touch()
+        install.communicate()
     assert install.returncode == 130
     it.keel("install")
 
 
-def test_the_runner_takes_orders_while_nobody_reads_its_answers(it):
+def test_the_runner_takes_orders_while_nobody_reads_its_answers(it, monkeypatch):
+    monkeypatch.chdir(it.project)
     with closing(GatedRunner(it.env, str(it.project))) as runner:
         env = runner.env | {f"V{at}": "x" * 1000 for at in range(100)}
         for at in range(4):

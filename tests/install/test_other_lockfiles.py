@@ -6,13 +6,14 @@ import shutil
 import pytest
 
 from tests.installers.conftest import trial
+from tests.installers.test_pdm import PYPROJECT, pdm
 from tests.support.installing import installed, lock
 from tests.support.nodes import Js
 from tests.support.packages import wheel
 from tests.support.pythons import Python
 from tests.support.tools import JS_INSTALLERS, js_path
 
-__all__ = ["trial"]
+__all__ = ["pdm", "trial"]
 
 
 def locked(trial, installer, **fields):
@@ -130,3 +131,13 @@ def test_the_agent_finds_an_installer_in_a_relative_folder_of_the_path(trial):
     trial.start_agent()
     trial.keel("install", env={"PATH": f"tools:{os.defpath}"})
     assert js.versions()
+
+
+def test_an_outdated_lockfile_of_pdms_is_refused(pdm):
+    pdm.publish(*(wheel(pdm.dist, pdm.name, version) for version in ("1.0", "2.0")))
+    (pdm.project / "pyproject.toml").write_text(PYPROJECT.format(f"{pdm.name}==1.0"))
+    pdm.run("pdm", "lock")
+    pdm.keel("install")
+    assert any(pdm.project.glob(f".venv/lib/*/*/{pdm.name}-1.0.dist-info"))
+    (pdm.project / "pyproject.toml").write_text(PYPROJECT.format(f"{pdm.name}==2.0"))
+    assert "pdm lock" in pdm.keel("install", code=1).stderr

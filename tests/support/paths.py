@@ -74,6 +74,8 @@ def file_server(folder, handler=_Quiet):
 class Trial:
     """A fresh machine with a project folder, and a package name that no other test uses."""
 
+    program = ()  # its keel, if that is not the cluster's
+
     def __init__(self, cluster, folder, ecosystem="pypi", mode="revoked"):
         self.cluster, self.folder, self.mode = cluster, Path(folder), mode
         self.name = f"bad{os.urandom(4).hex()}"
@@ -108,7 +110,7 @@ class Trial:
     def keel(self, *arguments, **options):
         if arguments[0] in ("run", "install"):
             arguments = arguments[0], *self._install_options, *arguments[1:]
-        return self.plain(*self.cluster.program, *arguments, **options)
+        return self.plain(*(self.program or self.cluster.program), *arguments, **options)
 
     def plain(self, *command, cwd=None, env=None, **options):
         """Run a command in the project without `keel run`."""

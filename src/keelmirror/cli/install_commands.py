@@ -172,15 +172,16 @@ def _interrupt(top: int) -> list[int]:
     import signal
     from contextlib import suppress
 
-    parents = {}
+    parents, ours = {}, set()
     for name in filter(str.isdigit, os.listdir("/proc")):
         with suppress(OSError), open(f"/proc/{name}/stat", "rb") as file:
             _, parent, group, *_ = file.read().rpartition(b")")[2].split()
-            if int(group) == os.getpgrp():
-                parents[int(name)] = int(parent)
-    found = [top]
-    for pid in found:
-        found += (it for it, parent in parents.items() if parent == pid)
+            parents[int(name)] = int(parent)
+            ours.update([int(name)] * (int(group) == os.getpgrp()))
+    below = [top]
+    for pid in below:  # the gate lies between, in a group of its own
+        below += (it for it, parent in parents.items() if parent == pid)
+    for pid in (found := [it for it in below if it in ours]):
         with suppress(OSError):
             os.kill(pid, signal.SIGINT)
     return found

@@ -126,6 +126,8 @@ class _Search:
         if not named and path.is_symlink() and _is_kernels(Path(os.path.realpath(path))):
             self._skip(path, "it is a link to the kernel's files")
             return
+        if not named and name.endswith(".whl") and os.path.realpath(path) == os.devnull:
+            return  # how `keel install` marks a wheel that it keeps, in pip's cache
         try:
             with open_regular(path) as file:
                 start = file.read(START).removeprefix(b"\xef\xbb\xbf")

@@ -48,10 +48,11 @@ class PyPILockfiles(Lockfiles):
         if lockfile == "pdm.lock":
             refuse_options("pdm", lacking)
             groups = (f"--group={it}" for it in (*request.extras, *request.groups))
-            return ["pdm", "sync", *["--prod"] * no_dev, *groups, *without]
+            frozen = "install", "--check", "--frozen-lockfile"  # `sync` takes an outdated one
+            return ["pdm", *frozen, *["--prod"] * no_dev, *groups, *without]
         lacking |= {"--extra": request.extras, "--group": request.groups, "--no-group": without}
         refuse_options("pipenv", lacking | {"--no-compile": request.bytecode is False})
-        return ["pipenv", "sync", *["--dev"] * (not no_dev)]
+        return ["pipenv", "install", "--deploy", *["--dev"] * (not no_dev)]
 
     def check_installer(self, request: "InstallRequest", lockfile: str) -> None:
         from keelmirror.install.trees.pypi.environments import spare_base_python
