@@ -689,3 +689,18 @@ def test_a_kept_wheel_goes_when_the_installers_cache_is_cleaned(it, command):
     it.run(*command.replace("NAME", it.name).split())
     assert is_built_again() and not is_built_again()
     assert "cannot read" not in it.keel("check", it.home, it.venv).stderr
+
+
+@pytest.mark.parametrize("line", ["NAMEsource==1.0", "./own", "--pre\n./own"])
+def test_a_build_that_another_list_has_left_does_not_outlast_such_a_stop(it, line):
+    it.publish(*(wheel(it.dist, it.name, version) for version in ("1.0", "2.0")))
+    it.add_sdist(name := f"{it.name}source", requires=[it.name])
+    it.write("own/pyproject.toml", pyproject(name, requires=[it.name]))
+    it.require("toy==1.0", line.replace("NAME", it.name))
+    it.write("dev.txt", "toy==1.0")
+    it.keel("install")
+    it.cluster.revoke(f"pkg:pypi/{it.name}@2.0", "--wait")
+    assert f"{name} may have been built" in it.keel("install", "-r", "dev.txt", code=3).stderr
+    it.keel("install")
+    it.keel("install", "-r", "dev.txt")
+    assert f"{it.name}-1.0" in it.had(name)

@@ -2,8 +2,10 @@
 
 import json
 import os
+import random
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
 from subprocess import PIPE, Popen
@@ -20,6 +22,7 @@ from tests.support.faults import SmallDisk
 from tests.support.installing import installed, lock
 from tests.support.js_projects import edited
 from tests.support.packages import npm_tarball, tar_bytes, wheel
+from tests.support.python_projects import SITE
 from tests.support.tools import js_path
 
 __all__ = ["it", "running", "upstream"]
@@ -32,6 +35,17 @@ def with_script(it, script, *names, version="1.0.0"):
     it.env["PATH"] = f"{js_path(it.folder / 'js').partition(':')[0]}:{it.env['PATH']}"
     with edited(lock(it.project, *tarballs) / "package.json") as manifest:
         manifest["scripts"] = {"postinstall": script}
+
+
+def with_sdist(it, name, version, *, fails):
+    files = {
+        "pyproject.toml": pyproject(name, version=f'version = "{version}"'),
+        "PKG-INFO": f"Metadata-Version: 2.2\nName: {name}\nVersion: {version}\n",
+        "hook.py": "raise SystemExit('no header')" * fails,
+    }
+    path = it.dist / f"{name}-{version}.tar.gz"
+    path.write_bytes(tar_bytes({f"{name}-{version}/{at}": text for at, text in files.items()}))
+    return path
 
 
 @contextmanager
@@ -95,13 +109,7 @@ def test_the_runner_takes_orders_while_nobody_reads_its_answers(it, monkeypatch)
 @pytest.mark.parametrize("installer", ["uv", "pip"])
 def test_a_build_that_fails_leaves_the_environment_as_it_was(it, installer):
     it.add_sdist(source := f"{it.name}source")
-    files = {
-        "pyproject.toml": pyproject(source, version='version = "2.0"'),
-        "PKG-INFO": f"Metadata-Version: 2.2\nName: {source}\nVersion: 2.0\n",
-        "hook.py": "raise SystemExit('no header')",
-    }
-    broken = it.dist / f"{source}-2.0.tar.gz"
-    broken.write_bytes(tar_bytes({f"{source}-2.0/{at}": text for at, text in files.items()}))
+    broken = with_sdist(it, source, "2.0", fails=True)
     it.publish(broken, *(wheel(it.dist, it.name, version) for version in ("1.0", "2.0")))
     ask = it.lock if installer == "uv" else it.require
     ask(f"{source}==1.0", f"{it.name}==1.0")
@@ -175,3 +183,35 @@ def test_a_build_needs_no_room_in_a_home_that_is_almost_full(it):
         finally:
             it.plain(*keel, "agent", "--stop", env=env)
     assert json.loads(said)["built"] == ["app==1.0"]
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("KEEL_TEST_SEEDS", "2"))))
+def test_random_upgrades_side_by_side_end_as_under_uv(it, seed):
+    """Two services share a folder, and some of their packages' next releases do not build."""
+    chance, names = random.Random(seed), [f"{it.name}{letter}" for letter in "abcd"]
+    for name in names:
+        for version in ("1.0", "2.0"):
+            if chance.random() < 0.4:
+                wheel(it.dist, name, version, files={f"shared/{name}-{version}": ""})
+            else:
+                with_sdist(it, name, version, fails=version == "2.0" and chance.random() < 0.4)
+    it.publish(it.dist)
+    it.write("common/pyproject.toml", pyproject("common"))
+    rest = '[tool.uv]\npackage = false\nsources = { common = { path = "../common" } }'
+
+    def outcome(service, root, *words):
+        env = {"UV_PROJECT_ENVIRONMENT": root}
+        code = it.keel(*words, cwd=it.project / service, env=env, code=None).returncode
+        site = it.project / service / root / SITE
+        return code, sorted(
+            str(p.relative_to(site)) for p in site.rglob("*") if p.parent.suffix != ".dist-info"
+        )
+
+    for versions in (["1.0"], ["1.0", "2.0"], ["2.0"]):
+        for service in "ab":
+            needs = [f"{name}=={chance.choice(versions)}" for name in chance.sample(names, 3)]
+            it.write(f"{service}/pyproject.toml", pyproject(service, [*needs, "common"], rest=rest))
+            it.run("uv", "lock", cwd=it.project / service)
+        with ThreadPoolExecutor(2) as pool:
+            found = [*pool.map(lambda service: outcome(service, ".venv", "install"), "ab")]
+        assert found == [outcome(at, ".uvs", "run", "--", "uv", "sync", "--frozen") for at in "ab"]

@@ -55,11 +55,12 @@ def read_archive(
     readers, filename = [finder.archive(path) for finder in finders], path.name.lower()
     expected = known == "named" or filename.endswith(PACKAGE_ZIPS)
     is_large, cause, tops = path.stat().st_size > _MAX_REREAD, "", set[str]()
-    has_archives = is_unsupported = False
+    archives, is_unsupported = set[str](), False
     try:
         for name, read in members(path, as_zip):
             tops.add(name.partition("/")[0])
-            has_archives |= name.lower().endswith(SUFFIXES)
+            if name.lower().endswith(SUFFIXES):
+                archives.add(name.lower().rpartition(".")[2])
             for reader in readers:
                 reader.add(name, read)
     except UnsupportedArchive as error:
@@ -88,13 +89,14 @@ def read_archive(
     if own or inside or known != "content":
         pins = [it._replace(digests=(digest_of(path),), local=True) for it in own or [Pin(None)]]
     found = Contents((*pins, *inside), note)
-    if is_data and (has_archives or any(reader.may_be_bundle for reader in readers)):
+    # Its reader knows by their names whether the wheels in it are other projects'.
+    if is_data and (archives - {"whl"} or any(reader.may_be_bundle for reader in readers)):
         return found._replace(unpack_as="package")
     if is_data or not tops:
         return found
     # A layer with app/package.json states a release too, so that alone makes no package.
     if filename.endswith(_PACKAGES) or (own and tops == {"package"}):
-        return found._replace(unpack_as="package" if has_archives else None)
+        return found._replace(unpack_as="package" if archives else None)
     if cause and not (own or is_package):
         found = found._replace(note=None)  # unpacking reads all of it, and says what it cannot
     return found._replace(unpack_as="folder")

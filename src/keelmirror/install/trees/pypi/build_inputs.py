@@ -1,11 +1,13 @@
 """The packages that have made an environment's builds. A stop of one ends those builds."""
 
+import os
 from collections.abc import Collection, Mapping, Sequence
 
 from keelmirror.ecosystems.targets import Target
 from keelmirror.install.trees.layout import InstallRequest
 from keelmirror.install.trees.pypi.environments import Distribution, VirtualEnvironment
 from keelmirror.install.trees.receipts import RECEIPTS_KEPT, lasting_path
+from keelmirror.toolchains.pypi.scan.holdings import BUILT_BELOW_GATE
 from keelmirror.toolchains.records import fingerprint, load_record, save_record
 
 _Inputs = dict[bytes, list[Target]]  # by the fingerprint of a build's RECORD
@@ -39,8 +41,12 @@ class BuildInputs:
         save_record(self._path, self._known, RECEIPTS_KEPT, sync=True)
 
     def note_installers(self, names: Collection[str], renewed: Collection[str]) -> None:
-        """Once it has run for these. It has left alone those that are known, unless `renewed`."""
-        found = (it for it in self._environment.distributions() if it.name in names)
+        """Once it has run for these, and for what they need. It has left alone those that are
+        known, unless they were `renewed`.
+        """
+        found = (
+            it for it in self._environment.distributions() if it.name in names or _is_build(it)
+        )
         builds = (it for it in found if '.whl"' not in it.read("direct_url.json"))
         if new := [it.name for it in builds if it.name in renewed or _key(it) not in self._known]:
             self.note({}, new)
@@ -48,3 +54,8 @@ class BuildInputs:
 
 def _key(package: Distribution) -> bytes:
     return fingerprint(package.read("RECORD").encode(errors="surrogateescape"))
+
+
+def _is_build(package: Distribution) -> bool:
+    is_marked = os.path.exists(f"{package.folder}/{BUILT_BELOW_GATE}")
+    return is_marked or bool(package.read("direct_url.json"))

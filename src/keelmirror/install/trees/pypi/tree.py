@@ -336,8 +336,10 @@ class PythonLayout(Layout):
                 commands = self.fallback.because(reason, verified)[-1:]
         if not (commands or environment.is_new):  # an installer may yet replace the others
             self._staying = held_in(self.root, verified, [it.name for it in old])
-            others = (it for it in environment.installed.values() if it not in old)
-            require_unneeded(self.request.taken_out, [*others], self.wheels)
+            others = [it for it in environment.installed.values() if it not in old]
+            require_unneeded(self.request.taken_out, others, self.wheels)
+            for it in (it for it in others if it.name in self.request.ended_builds):
+                raise self._refusal_of(it.name, "install the list that has it, with scripts")
         markers = [f"{self._site}/{it}" for it in dict.fromkeys(infos) if is_merged]
         going = [it.name for it in old]
         noting = partial(_note_builds, self.receipt, self._built, self._made_by, names, going)
@@ -370,12 +372,10 @@ class PythonLayout(Layout):
         if old.name not in self.left_to_installer:
             return old.name in self.extraneous or old.name in self.wheels
         version, is_scriptless = self._sdists.get(old.name), self.request.ignore_scripts
-        if stop := self.request.ended_builds.get(old.name):
+        if old.name in self.request.ended_builds:
             if not is_scriptless or (version and not old.is_release(version)):
                 return True
-            reason = f"{stop.reason}; the installed {old.name} may have been built with it"
-            step = f"install once without --ignore-scripts, or uninstall {old.name}"
-            raise Refused([stop._replace(reason=reason, next_step=step)])
+            raise self._refusal_of(old.name, "install once without --ignore-scripts")
         if old.name in self._kept or old.name in self._local_wheels_in_place:
             return False
         if not version and (place := old.read("direct_url.json")):
@@ -389,6 +389,11 @@ class PythonLayout(Layout):
             " --ignore-scripts does not let the installer replace it"
             f"\nnext: install once without --ignore-scripts, or uninstall {old.name}"
         )
+
+    def _refusal_of(self, build: str, step: str) -> Refused:
+        stop = self.request.ended_builds[build]
+        reason = f"{stop.reason}; the installed {build} may have been built with it"
+        return Refused([stop._replace(reason=reason, next_step=f"{step}, or uninstall {build}")])
 
     def _is_laid_again(self, name: str) -> bool:
         old, wheel = self.environment.installed.get(name), self.wheels.get(name)
