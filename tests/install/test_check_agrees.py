@@ -95,6 +95,13 @@ def test_an_archive_inside_an_sdist_counts_by_its_digest(shared_cluster, tmp_pat
     shared_cluster.keel("check", outer, code=3)
 
 
+def test_so_does_the_wheel_of_its_own_project(shared_cluster, tmp_path):
+    outer, inner = sdist(tmp_path, "carrier"), wheel(tmp_path, "carrier")
+    shared_cluster.keel("check", outer)
+    shared_cluster.revoke(f"sha256:{sha256(inner.read_bytes()).hexdigest()}")
+    shared_cluster.keel("check", outer, code=3)
+
+
 def test_keels_own_store_is_not_called_damaged(it):
     it.publish(wheel(it.dist, it.name))
     it.require(f"{it.name}==1.0")

@@ -13,6 +13,7 @@ from subprocess import Popen
 
 import pytest
 
+from bench.trees import differences, snapshot
 from tests.install.test_js_trees import app, installer, site
 from tests.support.cluster import eventually
 from tests.support.js_projects import lock, write_files
@@ -187,3 +188,27 @@ def test_a_binding_gyp_is_built_where_pnpm_builds_it(site, app, installer, field
     lock(app)
     expected, found, _ = outcomes(app, [("workspace", *ALLOWED)])
     assert found == expected and (found[1] or installer != "pnpm10")
+
+
+@pytest.mark.parametrize("installer", ["pnpm", "pnpm10"])
+def test_a_stop_during_the_scripts_leaves_pnpms_tree_as_it_was(site, app, installer):
+    waits = 'touch "$INIT_CWD/ran"; until test -e "$INIT_CWD/go"; do sleep 0.1; done'
+    with_addon(site, app, "touch built")
+    write_files(app.project, {"pnpm-workspace.yaml": {"allowBuilds": {app.name: True}}})
+    app.keel("install")
+    fields = {"scripts": {"install": waits}, "bin": {"other": "index.js"}}
+    site.upstream.add_npm(other := f"{app.name}-other", fields=fields).update(fields)
+    files = {"package.json": {"dependencies": {other: "1"}}}
+    write_files(app.project, files | {"pnpm-workspace.yaml": {"allowBuilds": {other: True}}})
+    lock(app)
+    before = snapshot(app.project / "node_modules")
+    with Popen([*app.cluster.program, "install"], cwd=app.project, env=app.env) as install:
+        try:
+            eventually((app.project / "ran").exists, 240)
+            site.cluster.revoke(victim := f"pkg:npm/{other}@1.0.0", "--wait")
+            fetch = "fetch", victim, "--to", app.dist
+            eventually(lambda: app.keel(*fetch, code=None).returncode == 3)
+        finally:
+            (app.project / "go").touch()
+    assert install.returncode == 3 and (app.project / "node_modules" / app.name / "built").exists()
+    assert not differences(before, snapshot(app.project / "node_modules"))

@@ -229,12 +229,16 @@ class _Search:
 
     def _note_archive(self, archive: _Archive, found: contents.Contents) -> None:
         pins, note = list(found.pins), found.note
-        if found.unpack_as:
+        if found.unpack_as and (self._hashing or found.unpack_as != "digests"):
             try:
-                inside = self._search_inside(archive, found.unpack_as == "package")
+                inside = self._search_inside(archive, found.unpack_as != "folder")
             except OSError as error:  # of the scratch folder
                 inside = []
                 self._note([Unread(archive.path, f"it was not unpacked: {cause_of(error)}")])
+            if found.unpack_as == "digests":
+                bare = (Pin(None, it.digests, local=True) for it in inside if it.digests)
+                self._hashed += (contents.holding_of(archive.path, [it]) for it in bare)
+                inside = []
             # The search knows more of a package than the first pass, such as its digest.
             releases = {it.release for it in inside if it.release}
             digests = {it.digests for it in inside if it.digests}

@@ -36,7 +36,8 @@ class Contents(NamedTuple):
     pins: tuple[Pin, ...] = ()  # its own come first
     note: Unread | Skipped | None = None
     # Whether it needs a search too: as any folder, or as an installed package with archives in it.
-    unpack_as: Literal["folder", "package"] | None = None
+    # Or only for the digests of the wheels in it, which are its own project's or part of a wheel.
+    unpack_as: Literal["folder", "package", "digests"] | None = None
 
 
 def holding_of(path: Path, pins: Iterable[Pin]) -> Holding:
@@ -93,7 +94,7 @@ def read_archive(
     if is_data and (archives - {"whl"} or any(reader.may_be_bundle for reader in readers)):
         return found._replace(unpack_as="package")
     if is_data or not tops:
-        return found
+        return found._replace(unpack_as="digests") if archives and not cause else found
     # A layer with app/package.json states a release too, so that alone makes no package.
     if filename.endswith(_PACKAGES) or (own and tops == {"package"}):
         return found._replace(unpack_as="package" if archives else None)
