@@ -41,6 +41,11 @@ and `git checkout` and `mv` lost a user's files on a laptop that was offline.
 - A shell that reads a file which its command has written waits for a verdict on that file's digest.
 - In an outage, a shell cannot tell `. FILE` from `< FILE`, so a download is denied to both unless its name is that of data, such as `.json`.
 
+## The outside judge
+
+`tests/installers/test_ordinary_scripts.py` runs a seeded script of git, cp, mv, tar, curl, wget, pipes, a compiler and a test runner without keel, under `keel run` and in a `keel setup` shell, online and in an outage.
+It compares each step's output and exit code, and all the files. Its first run found that `wget | gzip` is taken for code in an outage.
+
 ## What is left
 
 - `eval "$(curl ...)"` of a script without `#!` runs in an outage. Nothing tells it from data.

@@ -87,6 +87,16 @@ def test_what_is_copied_in_an_outage_stays_and_runs_only_after_a_verdict(trial):
     assert REASON in load("git", bad, 3).stderr
 
 
+def test_a_copy_is_noted_also_if_its_launcher_is_killed(trial):
+    lay(trial.project / "saved", "dep")
+    trial.start_agent()
+    trial.go_stale()
+    script = "cp -a saved copy; kill -KILL $(cut -d' ' -f5 /proc/$PPID/stat)"
+    trial.run("sh", "-c", script, code=-9)
+    eventually(lambda: [*trial.home.glob("run/unjudged/[0-9]*")])
+    assert not trial.run("node", "-e", "require('./copy/node_modules/dep')", code=4).stdout
+
+
 def test_an_outage_leaves_what_a_script_has_used_renamed_back_or_given_other_modes(trial):
     js = Js(trial, "npm")
     js.publish()

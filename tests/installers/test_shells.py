@@ -5,6 +5,7 @@ import pty
 import shutil
 import signal
 import subprocess
+import sys
 from contextlib import contextmanager
 from hashlib import sha256
 from pathlib import Path
@@ -348,3 +349,29 @@ def test_the_agent_that_a_shell_stops_and_starts_stays_outside_its_gate(trial):
 
 def test_nothing_is_preloaded_by_a_variable(trial):
     assert in_shell(trial, "echo ${LD_PRELOAD-none}").stdout == "none\n"
+
+
+FLOOD = """import ctypes, os, signal, sys, time
+ask, (gate, agent, held) = ctypes.CDLL("libc.so.6").access, sys.argv[1:]
+os.kill(int(agent), signal.SIGSTOP)
+try:
+    if not os.fork():
+        print(os.open(held, os.O_RDONLY))
+    time.sleep(0.5)
+    for _ in range(120_000):
+        ask(b"/", os.R_OK)
+    os.kill(int(gate), signal.SIGKILL)
+finally:
+    os.kill(int(agent), signal.SIGCONT)
+os.wait()
+print("it has", "ended")
+"""
+
+
+def test_a_call_that_has_waited_behind_many_others_outlasts_its_gate(trial, stopped):
+    """The agent's pause holds it up for some seconds, in which the gate answers 120,000."""
+    (trial.project / "flood.py").write_text(FLOOD)
+    with terminal(trial, "bash", "--norc") as (_, typed):
+        typed(f"{SETUP}; echo $((1+1)).\n", "2.\r")
+        (gate,), agent = gates_of(trial), control.find(trial.home).pid
+        typed(f"{sys.executable} -IS flood.py {gate} {agent} {stopped}\n", "it has ended")

@@ -248,6 +248,7 @@ def test_what_was_installed_from_a_local_archive_can_be_copied_moved_and_unpacke
     install = f"npm install {tarball}; {pip} {archive}"
     trial.keel(*ALLOW, "sh", "-ec", install)
     trial.plain("tar", "-cf", "../all.tar", ".")
+    shutil.make_archive(trial.folder / "all", "zip", trial.project)
     python = f"{sys.executable} -c 'import shutil, sys; shutil.{{}}(*sys.argv[1:])'".format
     ways = [
         "cp -a project {0}",
@@ -256,6 +257,8 @@ def test_what_was_installed_from_a_local_archive_can_be_copied_moved_and_unpacke
         "cp -r project {0}-old; mkdir {0}; mv {0}-old/* {0}",
         f"{python('copytree')} project {{0}}",
         f"{python('unpack_archive')} all.tar {{0}}",
+        f"{python('unpack_archive')} all.zip {{0}}",
+        f"{python('copytree').replace('[1:]', '[1:], copy_function=shutil.copy')} project {{0}}",
     ]
     for at, way in enumerate(ways):
         use = f"""cd {at}; node -e 'require("{js.name}")'; cd site"""

@@ -11,6 +11,7 @@ from tests.installers.test_pythonpath import calling_with_its_own_ca, without_li
 from tests.installers.test_unreadable_programs import hidden_reading
 from tests.support.known_bugs import expect_fixed
 from tests.support.maven import write
+from tests.support.packages import npm_tarball
 from tests.support.pythons import BIN, Python
 
 __all__ = ["trial"]
@@ -73,3 +74,27 @@ def test_without_the_gate_a_static_program_starts_no_install_of_a_stopped_wheel(
     install = f"{BIN}/uv pip install --no-cache --offline -p {py.python} {archive}"
     result = trial.plain("sh", "-ec", f"{setup}; {starter} {install}", code=None)
     expect_fixed(not py.has(), result.output)
+
+
+@pytest.mark.known_bug("run-denial-ends-with-exit-0")
+def test_a_script_in_a_shell_fails_if_it_has_laid_a_stopped_package(trial):
+    """No launcher is above it that could change its exit code."""
+    (py := Python(trial, "uv")).bad_wheel()
+    trial.run(*py.install, "--target", "saved", py.name)
+    trial.plain("tar", "-cf", "saved.tar", "saved")
+    trial.plain("rm", "-r", "saved")
+    trial.revoke()
+    script = f'eval "$({BIN}/keel setup --env)"; tar -xf saved.tar; /bin/true'
+    result = trial.plain("sh", "-ec", script, code=None)
+    assert "revoked" in result.stderr
+    expect_fixed(result.returncode, result.output)
+
+
+@pytest.mark.known_bug("run-unnamed-registry-passes")
+def test_an_unknown_program_lays_no_unlisted_package_from_a_registry_that_nothing_names(trial):
+    url = f"{trial.serve(trial.dist)}/{npm_tarball(trial.dist, trial.name).name}"
+    program = f"""import os, tarfile, urllib.request as it
+tarfile.open(None, "r|gz", it.urlopen("{url}")).extractall("node_modules")
+os.rename("node_modules/package", "node_modules/{trial.name}")"""
+    result = trial.run(sys.executable, write(trial.project / "tool.py", program), code=None)
+    expect_fixed(result.returncode == 5, result.output)

@@ -20,7 +20,8 @@ static const char LIST[] = "/etc/ld.so.preload", LIBRARY[] = "/keel-gate/restart
 
 struct call { uint32_t arch; int32_t number, kind, folder, path; };
 struct add_fd { uint64_t id; uint32_t flags, source, target, target_flags; };
-struct noted { uint64_t last; struct seccomp_notif first; }; /* as in plain_loop.py */
+enum { HELD = 512 }; /* more than there are threads */
+struct noted { uint64_t last; struct seccomp_notif first; _Atomic uint64_t held[HELD]; }; /* as in plain_loop.py */
 struct gate { int listener; Py_buffer calls, noted; PyObject *ask; };
 struct found { int fd, missing; struct stat status; char path[LONG_PATH]; };
 
@@ -297,6 +298,9 @@ static void run(struct gate *gate) {
         }
         if (is_first) paused = noted->first;
         noted->last = paused.id;
+        _Atomic uint64_t *held = noted->held;
+        for (uint64_t none = 0; !atomic_compare_exchange_strong(held, &none, paused.id); none = 0)
+            if (++held == noted->held + HELD) held = noted->held;
         received++;
         receivers--;
         choose_wakeups(gate, paused.pid);
@@ -309,6 +313,7 @@ static void run(struct gate *gate) {
             again = 0;
         }
         ioctl(gate->listener, _IOWR('!', 1, struct seccomp_notif_resp), &reply);
+        *held = 0;
     }
 }
 

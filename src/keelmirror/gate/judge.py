@@ -455,6 +455,8 @@ class GateJudge:
     def _is_allowed_archive(self, path: str, fd: int, pid: int) -> bool:
         self._outputs.settle(pid, with_running_builds=path.endswith(outputs.PACKAGES))
         status, allowed, command = os.fstat(fd), self._archives, self._command(pid)
+        for each in self._commands_above(pid) if path.endswith(".zip") else ():
+            each.makers.unzipping.add(command_line(pid))
         written = min(status.st_mtime_ns, status.st_ctime_ns)
         reader = next(iter(_lineage(pid)), pid)
         began, is_install = self._started.get(reader, (0, False))
@@ -762,7 +764,7 @@ def _is_installed(package: str, command: Command) -> bool:
     """And not copied."""
     if command.makers.is_installers(package, command.consulted):
         return True
-    return command.makers.may_be_installers(package, command.since)
+    return command.makers.may_be_installers(package, command.since, command.consulted)
 
 
 def _identity(folder: str) -> tuple[int, int]:

@@ -28,6 +28,7 @@ class Makers:
 
     def __init__(self) -> None:
         self._of: dict[str, tuple[bytes, bool] | None] = {}  # None for a keeper
+        self.unzipping = set[bytes]()  # the command lines that have opened a zip
 
     def note(self, path: str, pid: int, call: bytes, *, is_installer: bool) -> None:
         self._of[path] = None if is_keeper(pid) else (call, is_installer)
@@ -43,13 +44,19 @@ class Makers:
         has_cache = any(os.path.exists(f"{it}/.yarn-metadata.json") for it in cached)
         return has_cache or marks.tree_of(package) in read
 
-    def may_be_installers(self, package: str, since: int) -> bool:
-        """Of Python's, by a note that was written anew. A copy as a rule keeps its date."""
+    def may_be_installers(self, package: str, since: int, consulted: dict[bytes, set[str]]) -> bool:
+        """Of Python's, by a note that was written anew. A copy keeps its date, is a link, as
+        conda's are, or its maker has read the original or a zip.
+        """
         try:
-            is_new = os.stat(f"{package}/INSTALLER").st_mtime_ns >= since
+            note = os.stat(f"{package}/INSTALLER")
         except OSError:
             return False
-        return is_new and bool(self._maker_of(package))
+        if note.st_mtime_ns < since or note.st_nlink > 1 or not (maker := self._maker_of(package)):
+            return False
+        name, read = package[package.rindex("/") :], [*consulted.get(maker[0], ())]
+        has_original = any(it.endswith(name) and it != package for it in read)
+        return not (has_original or maker[0] in self.unzipping)
 
     def _maker_of(self, path: str) -> tuple[bytes, bool] | None:
         while path and path not in self._of:

@@ -47,7 +47,8 @@ MAGICS, NEVER = 16, 2**63 - 1
 
 _PAUSED, _REPLY = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _RECEIVE, _SEND, _ADD_FD = 0xC0502100, 0xC0182101, 0x40182103
-NOTED_BYTES, _first_run = 8 + _PAUSED.size, _thread.allocate_lock()
+_HELD_AT, _free_places = 8 + _PAUSED.size, [*range(512)]  # for the calls that are being decided
+NOTED_BYTES, _first_run = _HELD_AT + 8 * len(_free_places), _thread.allocate_lock()
 _EARLIER_CALLS, _LATER_CALLS = 100_000, 1000  # than the last one that a killed gate has noted
 _SET_FLAGS, _WAKE_ON_THIS_CORE = 0x40082104, 1
 _GO_ON, _WORKING_FOLDER, _OPENAT2, _PAGE, _PATH_MAX = 1, -100, 437, 4096, 4096
@@ -122,7 +123,8 @@ def interrupt_unanswered(listener: int, noted: memoryview) -> None:
     """
     last = int.from_bytes(noted[:8], "little") or int.from_bytes(noted[8:16], "little")
     noted[:8] = last.to_bytes(8, "little")
-    for call in range(last - _EARLIER_CALLS, last + _LATER_CALLS):
+    held, noted[_HELD_AT:] = [*noted[_HELD_AT:].cast("Q")], bytes(NOTED_BYTES - _HELD_AT)
+    for call in (*filter(None, held), *range(last - _EARLIER_CALLS, last + _LATER_CALLS)):
         try:  # noqa: SIM105 (contextlib is slow to import)
             fcntl.ioctl(listener, _SEND, _REPLY.pack(call % 2**64, 0, -errno.EINTR, 0))
         except OSError:
@@ -132,8 +134,8 @@ def interrupt_unanswered(listener: int, noted: memoryview) -> None:
 def serve(
     listener: int, calls: bytes, ask: Callable[[int, int, bytes, int], int], noted: memoryview
 ) -> None:
-    """`noted` gets the last call's number. The kernel itself writes the first call after that,
-    since a kill can come before the next instruction.
+    """`noted` gets the last call's number, and those of the calls that are being decided. The
+    kernel itself writes the first call there, since a kill can come before the next instruction.
     """
     global _received
     gate, waiting = _Gate(listener, calls, ask), select.poll()
@@ -144,7 +146,10 @@ def serve(
         pass
     is_first = _first_run.acquire(blocking=False) and not any(noted)
     while not _receivers:
-        paused, is_first = noted[8:] if is_first else memoryview(bytearray(_PAUSED.size)), False
+        paused, is_first = (
+            noted[8:_HELD_AT] if is_first else memoryview(bytearray(_PAUSED.size)),
+            False,
+        )
         _receivers.append(None)
         while True:
             try:
@@ -154,6 +159,8 @@ def serve(
                 if waiting.poll()[0][1] & (select.POLLHUP | select.POLLNVAL):
                     return
         noted[:8] = paused[:8]
+        held = _HELD_AT + 8 * (place := _free_places.pop())
+        noted[held : held + 8] = paused[:8]
         _received += 1
         _receivers.pop()
         call, pid, _, number, arch, _, *arguments = _PAUSED.unpack(paused)
@@ -167,6 +174,8 @@ def serve(
             fcntl.ioctl(listener, _SEND, _REPLY.pack(call, *reply))
         except OSError:  # it was killed
             pass
+        noted[held : held + 8] = bytes(8)
+        _free_places.append(place)
 
 
 class _Gate:

@@ -37,6 +37,7 @@ class GateProcess:
         self._launchers = set[int]()  # of the nested commands
         self._changing, self._sending = _thread.allocate_lock(), _thread.allocate_lock()
         self._concluded, self._parent = _thread.allocate_lock(), os.getppid()
+        self._has_concluded = False
 
     def run(self) -> None:
         kind, *order = self._launcher.receive()
@@ -78,6 +79,8 @@ class GateProcess:
         _thread.start_new_thread(self._conclude_outermost, (judge, judged))
         self._reap(command)
         self._concluded.acquire()
+        if not self._has_concluded:  # its launcher was killed, and what it has laid is still there
+            self._conclude(judge, judged, -signal.SIGKILL)
 
     def _tell(self, *message: object, fds: Iterable[int] = ()) -> None:
         with self._sending:
@@ -135,6 +138,7 @@ class GateProcess:
         try:
             kind, *rest = self._launcher.receive()
             if kind == "conclude":
+                self._has_concluded = True
                 code, lines = self._conclude(judge, judged, rest[0])
                 if failures := [*self._loop.failures]:
                     lines += map(could_not_judge, failures)
