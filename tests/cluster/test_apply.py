@@ -9,10 +9,11 @@ import tomli_w
 from hypothesis import given
 from hypothesis import strategies as st
 
-from keelmirror.cluster.applying import merged_intake, plan
+from keelmirror.cluster.applying import APPLIED, merged_intake, plan
 from keelmirror.cluster.ports import free_ports
 from keelmirror.cluster.store_changes import NEW_STORES
 from keelmirror.config import IntakeConfig, StoreConfig
+from keelmirror.errors import KeelError
 from tests.support.cluster import KEEL, clean_environment, eventually
 from tests.support.operating import admin, installing
 from tests.support.upstream import advisory, running_upstream
@@ -226,7 +227,18 @@ def test_only_what_the_file_has_changed_of_the_stores_is_applied(site):
     stores, said = planned((eu, us), (eu, us, ap), (eu, sa))
     assert stores == (eu, ap, sa) and "remove the store us" in said
     (site.cluster.folder / NEW_STORES).touch()  # as 0.6.0 leaves a folder
-    assert planned(None, (eu, ap), (eu, us))[0] == (eu, ap)
+    with pytest.raises(KeelError, match="set-stores"):
+        planned(None, (eu, ap), (eu, us))
+    (site.cluster.folder / APPLIED).write_text('{"format": 1, "nodes": []}')
+    assert planned(None, (eu, ap), (rekeyed, ap, us))[0] == (rekeyed, ap, us)
+
+
+def test_no_node_takes_the_address_that_a_replica_has_left(site):
+    site.add("mirror", "m2")
+    site.cluster.deployment.note(
+        moves={"auth": (site.nodes["m2"]["url"], site.nodes["auth"]["url"])}
+    )
+    assert "another port" in site.apply(code=1).stderr
 
 
 @pytest.mark.option("deploy --dry-run")

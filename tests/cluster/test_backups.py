@@ -398,7 +398,13 @@ def test_what_root_writes_belongs_to_the_replicas_user(make_cluster, backup):
     os.chown(cluster.data(A), user, -1)
     on_replica(cluster, "backup", backup)
     assert owners(backup) == {user}
+    (wrong := backup.with_name("keys")).mkdir()
+    (wrong / "catalog").touch()
+    on_replica(cluster, "backup", wrong, code=1)
+    assert owners(wrong) == {os.geteuid()}
     cluster.stop(A)
+    for path in cluster.data(A).rglob("*"):
+        os.chown(path, user, -1, follow_symlinks=False)
     on_replica(cluster, "repair")
     assert owners(cluster.data(A)) == {user}
 

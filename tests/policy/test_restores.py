@@ -39,6 +39,20 @@ def test_a_late_merge_brings_the_stricter_policy_and_names_what_both_have_change
         eventually(lambda name=name: "AGPL" in fetch(cluster, name, code=None).stderr)
 
 
+def test_a_late_merge_releases_no_file_that_the_policy_in_force_denies(make_cluster, tmp_path):
+    cluster = make_cluster(mirrors=1)
+    cluster.publish(npm_tarball(tmp_path, "copyleft", fields=AGPL))
+    deny(cluster, "AGPL-3.0-only")
+    on_replica(cluster, "backup", tmp_path / "backup")
+    deny(cluster)
+    healthy(cluster, M, status(cluster, A)["version"])
+    restore_without_mirrors(cluster, tmp_path / "backup")
+    deny(cluster, "AGPL-3.0-only")
+    cluster.start(M)
+    healthy(cluster, M, status(cluster, A)["version"])
+    fetch(cluster, "copyleft", code=3)
+
+
 def test_a_file_that_a_late_merge_brings_is_judged(make_cluster, tmp_path):
     cluster = make_cluster(mirrors=1)
     on_replica(cluster, "backup", tmp_path / "backup")

@@ -45,9 +45,13 @@ def _replica_config(context: click.Context, option: click.Parameter, path: Path)
 def _left_to_replica(
     config: NodeConfig, folder: Path | None = None
 ) -> AbstractContextManager[None]:
-    """A folder, by default that of its data."""
+    """A backup's folder, or else that of its data."""
     data, file = Path(config.dir), click.get_current_context().meta[CONFIG_FILE]
-    return owned_like(folder or data, data, file)
+    if folder:
+        return owned_like(
+            folder, (data, file), backups.NAMES, lambda: backups.is_of(config, folder)
+        )
+    return owned_like(data, (file,), ("catalog", "blobs", "lock"), lambda: True)
 
 
 config_option = click.option(

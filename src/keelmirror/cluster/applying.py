@@ -13,12 +13,13 @@ import msgspec
 from msgspec.structs import asdict, astuple, replace
 
 from keelmirror.cluster.deployment import Deployment
-from keelmirror.cluster.operations import Operator
-from keelmirror.cluster.store_changes import Stores, require_majority
+from keelmirror.cluster.operations import Operator, require_unused_addresses
+from keelmirror.cluster.store_changes import NEW_STORES, Stores, require_majority
 from keelmirror.cluster.topology import Node, Topology
-from keelmirror.config import IntakeConfig, NodeConfig, StoreConfig, read_toml
+from keelmirror.config import DATE_SUFFIX, IntakeConfig, NodeConfig, StoreConfig, read_toml
 from keelmirror.disk import replace_file
 from keelmirror.errors import KeelError
+from keelmirror.node.monitor import LISTS
 from keelmirror.trust.tokens import token_id
 
 APPLIED = "applied.json"
@@ -35,7 +36,7 @@ class Steps(msgspec.Struct):
 class _Applied(msgspec.Struct):
     format: Literal[1]
     nodes: set[str]  # that the last applied file named
-    withdrawn: set[str] = set()  # the ids of the nodes' tokens that had ended by then
+    withdrawn: set[str] | None = None  # the ids of the nodes' tokens that had ended by then
     untold: Steps = msgspec.field(default_factory=Steps)  # of a command that was interrupted
 
 
@@ -67,6 +68,7 @@ def plan(deployment: Deployment, wanted: Topology) -> Change:
         )
     change = Change(wanted, {node.name for node in wanted.nodes}, wanted.stores)
     nodes = _nodes(deployment, wanted, change)
+    require_unused_addresses(deployment.record, change.added)
     if set(old.of("mirror")) <= set(change.removed):
         raise KeelError(
             "no mirror would be left that the machines know\nnext: keep one until the new ones"
@@ -90,7 +92,15 @@ def _stores(deployment: Deployment, wanted: Stores, notes: list[str]) -> Stores:
         notes.append("the object stores stay, although the file names none")
         return present
     base, own, new = ({it.name: it for it in each} for each in (last or (), present, wanted))
-    base = new if last is None else base
+    if last is None and own != new:
+        # Each `--apply` of 0.6.0 took the file's stores whole.
+        is_files = _written(deployment, APPLIED) >= _written(deployment, NEW_STORES)
+        if not (is_files and {it.place for it in present} <= {it.place for it in wanted}):
+            raise KeelError(
+                "the stores differ from the file's, and 0.6.0 did not note which are the later"
+                "\nnext: correct the file, or change them with `keel admin set-stores` this once"
+            )
+    base = own if last is None else base
     merged = {name: it for name, it in own.items() if name in new or name not in base}
     for name, store in new.items():
         if name in own and name in base and base[name].place == own[name].place:
@@ -107,6 +117,12 @@ def _stores(deployment: Deployment, wanted: Stores, notes: list[str]) -> Stores:
             " correct the file"
         )
     return tuple(merged.values())
+
+
+def _written(deployment: Deployment, name: str) -> int:
+    """When a file of the folder was, in milliseconds, or 0."""
+    path = deployment.folder / name
+    return path.stat().st_mtime_ns // 1_000_000 if path.exists() else 0
 
 
 def _plan_intakes(deployment: Deployment, change: Change) -> None:
@@ -189,7 +205,8 @@ def _nodes(deployment: Deployment, wanted: Topology, change: Change) -> list[Nod
     for new in named.values():
         if new.name in removed:  # its machine may be a stranger's by now
             change.notes.append(
-                f"{new.name} stays removed, as `keel admin` left it: correct the file"
+                f"{new.name} stays removed, as `keel admin` left it: correct the file. To add it"
+                " again, first apply a file without it"
             )
         else:
             change.added.append(new)
@@ -224,8 +241,17 @@ def _withdrawn(deployment: Deployment) -> dict[str, str]:
 
 def _shut_out(deployment: Deployment) -> set[str]:
     """The nodes whose tokens have ended since the last file, which may have been written before."""
-    known = _applied(deployment).withdrawn
+    known = _known_withdrawn(deployment)
     return {name for key, name in _withdrawn(deployment).items() if key not in known}
+
+
+def _known_withdrawn(deployment: Deployment) -> set[str]:
+    """0.6.0 noted none. They are all from before its last file, if the lists of members are."""
+    if (known := _applied(deployment).withdrawn) is not None:
+        return known
+    names = {it + DATE_SUFFIX for it in LISTS.values()}
+    listed = max((int(it.value) for it in deployment.record.sent if it.name in names), default=0)
+    return {*_withdrawn(deployment)} if listed <= _written(deployment, APPLIED) else set()
 
 
 def merged_intake(base: IntakeConfig, own: IntakeConfig, wanted: IntakeConfig) -> IntakeConfig:
@@ -290,7 +316,7 @@ def apply(operator: Operator, change: Change) -> Steps:
         require_majority(deployment.client_config(admin=True))
     steps = _steps(last.untold, change)
     # Before the new nodes' tokens are sent, which would make the others look declared or not.
-    _note(deployment, replace(last, nodes=_declared(deployment), untold=steps))
+    _note(deployment, _Applied(1, _declared(deployment), _known_withdrawn(deployment), steps))
     if has_new_stores:
         if (known := deployment.file_stores) is not None:
             deployment.note(file_stores=known)

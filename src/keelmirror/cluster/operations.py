@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
+from itertools import product
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -135,6 +136,7 @@ class Operator:
         self, added: Sequence[Node], removed: Sequence[Node], intake: IntakeConfig | None
     ) -> None:
         """Mirrors, signers and intake nodes, in one write. `intake` is for the result."""
+        require_unused_addresses(self.record, added)
         record, staying = (
             self.record,
             [it for it in self.record.topology.nodes if it not in removed],
@@ -596,6 +598,15 @@ class Operator:
         if not path.exists() or certificates.public_part(path.read_bytes()) != self.record.ca:
             raise KeelError(f"this takes the cluster's {CA_FILE}: name its folder with --offline")
         return path.read_bytes()
+
+
+def require_unused_addresses(record: DeploymentRecord, added: Sequence[Node]) -> None:
+    for node, (replica, urls) in product(added, record.moves.items()):
+        if node.url in urls[:-1]:
+            raise KeelError(
+                f"{node.url} was the address of {replica}, so machines with earlier settings would"
+                f" send the calls for {node.name} to that replica\nnext: use another port"
+            )
 
 
 def _hosts(record: DeploymentRecord) -> set[str]:

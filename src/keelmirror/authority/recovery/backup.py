@@ -38,6 +38,7 @@ from keelmirror.wire.http import Caller
 
 LABEL = "keel-backup"
 ORIGIN = "origin.json"
+NAMES = LABEL, ORIGIN, "catalog", "blobs", "lock"  # all that a backup has
 RETRY_SECONDS = 2
 ELECTION_SECONDS = 30
 
@@ -62,11 +63,16 @@ def _label(config: NodeConfig, format: int) -> bytes:
     return f"format {format}, cluster {Root(config.root.encode()).cluster}\n".encode()
 
 
-def _check_label(config: NodeConfig, folder: Path) -> None:
+def is_of(config: NodeConfig, folder: Path) -> bool:
+    """Whether a folder is a backup of this cluster."""
     with suppress(FileNotFoundError, NotADirectoryError):
-        if (folder / LABEL).read_bytes() in (_label(config, n + 1) for n in range(FORMAT)):
-            return
-    raise KeelError(f"{folder} is not a backup of this cluster")
+        return (folder / LABEL).read_bytes() in (_label(config, n + 1) for n in range(FORMAT))
+    return False
+
+
+def _check_label(config: NodeConfig, folder: Path) -> None:
+    if not is_of(config, folder):
+        raise KeelError(f"{folder} is not a backup of this cluster")
 
 
 def _check_foreign_label(config: NodeConfig, folder: Path) -> None:

@@ -431,6 +431,8 @@ def _take(change: _Change, merged: Merged, plan: Overlay) -> None:
     if type(leaf) is Entry:
         if not (type(old) is Entry and old.has_bytes):
             leaf = policy_changes.held_unless_read(plan, leaf, change.judged_by)
+        else:
+            leaf = policy_changes.still_held(plan, leaf, old, change.judged_by)
         add(plan, key, leaf)
         if leaf.is_kept:
             deleting.note_unfreed(plan, leaf)

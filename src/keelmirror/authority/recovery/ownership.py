@@ -1,30 +1,38 @@
 """Leaving a replica's files to its user, when root runs a command on them."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 
 @contextmanager
-def owned_like(folder: Path, *others: Path) -> Iterator[None]:
-    """Afterwards, what root owns in a folder belongs to its owner. If that is root, or the folder
-    is new, it goes to the owner of the first of `others` that has another.
+def owned_like(
+    folder: Path, others: Collection[Path], names: Collection[str], is_keels: Callable[[], bool]
+) -> Iterator[None]:
+    """Afterwards, if the folder `is_keels`, those `names` in it and what is new there belong to its
+    owner. If that is root, or the folder is new, they go to the first other owner among `others`.
     """
     found = (it.stat() for it in (folder, *others) if it.exists())
     owner = next((it for it in found if it.st_uid), None) if os.geteuid() == 0 else None
+    before = _entries(folder) if owner else set()
     try:
         yield
     finally:
-        if owner and folder.is_dir():
-            _give(folder.resolve(), owner.st_uid, owner.st_gid)
+        if owner and folder.is_dir() and is_keels():
+            new = {name for name, _ in _entries(folder) - before}
+            _give(folder.resolve(), new.union(names), owner.st_uid, owner.st_gid)
 
 
-def _give(folder: Path, user: int, group: int) -> None:
+def _entries(folder: Path) -> set[tuple[str, int]]:
+    return {(it.name, it.inode()) for it in os.scandir(folder)} if folder.is_dir() else set()
+
+
+def _give(folder: Path, names: set[str], user: int, group: int) -> None:
     """No link is followed, since that user may have made it."""
-    for _, folders, files, fd in os.fwalk(folder):
-        if "lost+found" in folders:
-            folders.remove("lost+found")
+    for at, folders, files, fd in os.fwalk(folder):
+        if Path(at) == folder:
+            folders[:], files = [*names.intersection(folders)], [*names.intersection(files)]
         for name in (".", *folders, *files):
             with suppress(FileNotFoundError):
                 found = os.stat(name, dir_fd=fd, follow_symlinks=False)

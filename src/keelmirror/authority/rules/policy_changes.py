@@ -101,6 +101,16 @@ def held_unless_read(plan: Overlay, entry: Entry, read: frozenset[str]) -> Entry
     return msgspec.structs.replace(entry, holds=(*entry.holds, hold))
 
 
+def still_held(plan: Overlay, entry: Entry, ours: Entry, read: frozenset[str]) -> Entry:
+    """Another history's release counts only if it has looked for all that is denied here."""
+    if read.issuperset(rules.applied(plan).policy.deny_licenses):
+        return entry
+    own = [it for it in rules.holds_in(ours) if it.id in (LICENSE, UNREAD)]
+    theirs = [it for it in rules.holds_in(entry) if it.id in (LICENSE, UNREAD)] if own else []
+    holds = *(it for it in entry.holds if it not in theirs), *own
+    return msgspec.structs.replace(entry, holds=holds)
+
+
 def _judge(plan: Overlay, step: JudgeStep) -> None:
     if entry := plan.find(step.key, step.entry):
         plan.licenses.update(step.license)
