@@ -1,6 +1,8 @@
 """Open bugs of replicas, mirrors and signers."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -11,7 +13,6 @@ from tests.support.cluster import eventually
 from tests.support.faults import WrongClock, valve_to
 from tests.support.known_bugs import expect_fixed
 from tests.support.packages import wheel
-from tests.support.slow_link import slow_link
 
 MAX_AGE = 20
 
@@ -64,17 +65,19 @@ def test_writes_go_on_after_a_machines_pause_while_another_replica_is_down():
 @pytest.mark.known_bug("authority-healthy-follower-warns-of-bad-disk")
 def test_a_follower_that_fetches_a_new_file_does_not_call_its_disk_bad(make_cluster):
     cluster = make_cluster(authorities=3, mirrors=1)
-    late, *others = sorted(cluster.names("authority"), key=cluster.leader().__eq__)
-    with slow_link(cluster.url(others[0])) as one, slow_link(cluster.url(others[1])) as other:
-        cluster.detour(late, dict(zip(others, (one.url, other.url), strict=True)))
-        authority.healthy(cluster, late)
-        one.rate = other.rate = 1 << 20
-        version = authority.publish(cluster, [authority.upload("big", size=10 << 20)]).version
-        warnings = set()
+    names, warnings = cluster.names("authority"), set()
+    for name in names:
+        authority.healthy(cluster, name)
 
-        def is_whole():
-            warnings.update((status := authority.status(cluster, late)).get("warnings", ()))
-            return status.get("whole", 0) >= version
+    def all_have(publishing):
+        said = [authority.status(cluster, name) for name in names]
+        warnings.update(it for each in said for it in each.get("warnings", ()) if "bad disk" in it)
+        version = publishing.done() and publishing.result().version
+        return version and all(it.get("whole", 0) >= version for it in said)
 
-        eventually(is_whole, 300)
-    expect_fixed(not any("bad disk" in it for it in warnings), warnings)
+    with ThreadPoolExecutor() as pool:
+        for number in range(8):
+            if not warnings:
+                file = authority.upload(f"big{number}", size=60 << 20)
+                eventually(partial(all_have, pool.submit(authority.publish, cluster, [file])), 300)
+    expect_fixed(not warnings, warnings)
