@@ -1,8 +1,10 @@
 """The agent unpacks prefetched crates for Cargo, just as Cargo would."""
 
 import asyncio
+import io
 import json
 import shutil
+import tarfile
 import threading
 import time
 from hashlib import sha256
@@ -63,10 +65,17 @@ async def test_what_is_unusual_or_asked_for_is_left_to_cargo(tmp_path, name):
     assert found == [f"src/own/{there.name}"] and not any(there.iterdir())
 
 
-async def test_a_crate_with_a_makefile_is_left_to_cargo_which_keeps_its_dates(tmp_path, name):
-    paths = "Makefile", "vendor/Makefile.in", "c/GNUmakefile", "c/rules.mk"
-    crates = [Crate(f"{name}{at}", {it: ""}) for at, it in enumerate(paths)]
-    assert await filled(tmp_path, *(it.list_in(tmp_path, "own") for it in crates)) == []
+async def test_each_file_gets_its_date_in_the_archive(tmp_path, name):
+    crate, packed = Crate(name), io.BytesIO()
+    dates = {"Makefile": 1_153_704_088, f"{'long' * 25}/words": 7, "empty": 9, "src/lib.rs": 0}
+    with tarfile.open(None, "w:gz", packed, format=tarfile.USTAR_FORMAT) as tar:
+        for path, date in dates.items():
+            member = tarfile.TarInfo(f"{name}-1.0.0+Meta/{path}")
+            member.mtime, member.size = date, len(content := b"" if path == "empty" else b"text")
+            tar.addfile(member, io.BytesIO(content))
+    crate.content, crate.digest = packed.getvalue(), sha256(packed.getvalue()).digest()
+    folder = tmp_path / (await filled(tmp_path, crate.list_in(tmp_path, "own")))[-1]
+    assert {it: (folder / it).stat().st_mtime for it in dates} == dates | {"src/lib.rs": 1}
 
 
 async def test_a_request_waits_for_the_crate_that_is_being_unpacked(tmp_path, name):
@@ -83,8 +92,11 @@ async def test_a_request_waits_for_the_crate_that_is_being_unpacked(tmp_path, na
 
 
 def tree_of(folder):
-    files = filter(lambda it: it.is_file(), folder.rglob("*"))
-    return {it.relative_to(folder): (it.read_bytes(), it.stat().st_mode) for it in files}
+    def facts(file):
+        date = file.name != ".cargo-ok" and file.stat().st_mtime
+        return file.read_bytes(), file.stat().st_mode, date
+
+    return {it.relative_to(folder): facts(it) for it in folder.rglob("*") if it.is_file()}
 
 
 @pytest.mark.xdist_group("cargo-damage")

@@ -28,8 +28,10 @@ from keelmirror.verify.leaves import Entry
 _PAUSE, _IDLE_LOOKS = 0.03, 60  # seconds between two looks at Cargo's index, and how many in vain
 _BATCH_FILES, _BATCH_BYTES = 24, 1 << 20
 _THREADS, _REMEMBERED = 4, 100_000
-# Cargo's own mark, and the files of `make`, which needs the archive's dates. Only Cargo sets those.
-_UNUSUAL = re.compile(rb"\.cargo-ok|[Mm]akefile|\.mk\b")
+_UNUSUAL = re.compile(rb"\.cargo-ok")  # Cargo's own mark
+# Cargo gives one date to the files that `cargo package` has written.
+_GENERATED = dict.fromkeys((b"Cargo.toml", b"Cargo.lock", b".cargo_vcs_info.json"), 1_153_704_088)
+_DATE_AT, _BLOCK = slice(136, 147), 512  # in the header that comes right before a file's content
 _Place = tuple[str, str]  # of a crate's folder, and of its archive
 
 _asked_at: dict[bytes, float] = {}  # by digest
@@ -121,11 +123,15 @@ def _write(places: Sequence[_Place], contents: list[bytes | memoryview | Path]) 
         if not any(map(os.path.lexists, at))
     }
     opened = packed.opened([(memoryview(it), False, ()) for it in new.values()])
-    placings, marks, moves = [], [], []
+    placings, marks, moves, dates = [], [], [], list[tuple[bytes, int]]()
     for ((folder, archive), content), found in zip(new.items(), opened, strict=True):
         tar, _, parts, empty_folders = found or (None, b"", [], "")
         is_usual = tar and tar.startswith(os.fsencode(f"{os.path.basename(folder)}/"))
         if not (tar and is_usual) or empty_folders or any(_UNUSUAL.search(it[0]) for it in parts):
+            continue
+        try:
+            dates += [*_dates_in(tar, os.fsencode(folder), parts)]
+        except ValueError:
             continue
         for paths, _, executable, spans in parts:
             actions = bytes([files.COPY]) * len(executable)
@@ -137,5 +143,17 @@ def _write(places: Sequence[_Place], contents: list[bytes | memoryview | Path]) 
         marks.append(files.NewEntry(os.fsencode(f"{folder}/{UNPACKED}"), b'{"v":1}', 0o666))
         moves.append(files.Move(partial_archive, os.fsencode(archive)))
     if None not in files.link_files(tuple(placings)):
+        for path, date in dates:
+            os.utime(path, (date, date))
         files.add_entries(tuple(marks))
         files.move_folders(tuple(moves))
+
+
+def _dates_in(
+    tar: bytes, folder: bytes, parts: list[packed.Columns]
+) -> Iterator[tuple[bytes, int]]:
+    """As Cargo sets them, since a build script may compare two. It takes 1 for 0."""
+    for paths, _, _, spans in parts:
+        for path, start in zip(paths.split(b"\0"), memoryview(spans).cast("Q")[::5], strict=False):
+            date = tar[start - _BLOCK : start][_DATE_AT]
+            yield b"%b/%b" % (folder, path), _GENERATED.get(path) or int(date.strip(b" \0"), 8) or 1
