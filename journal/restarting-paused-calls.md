@@ -36,6 +36,18 @@ exist in the program's root, and another user needs no right to read keel's fold
 | `mkdtemp` overwrites its template before it fails | The wrapper puts the six X back |
 | The gate's own pause of `access` | It is wrapped too |
 
+## glibc's own opens
+
+No wrapper sees the opens behind `localtime`, `getpwuid` or `dlopen`, and glibc takes their failure for a missing file. Under a 1 kHz timer, about 1% of such calls gave a wrong answer with no error.
+
+| Option | Outcome |
+|---|---|
+| Block signals around those functions | Not built. Their list has no end, and `dlopen` cannot be wrapped |
+| **Wrap `sigaction`, and restart the open from a stand-in for the handler** | Chosen, on x86-64. The frame lacks the call's number, but an open shows by its arguments. `gate/_signals.h` |
+| One stand-in, with a table by signal | Not built. `signal` and raw calls give the stand-in out, and it would later call the wrong handler. So each handler has its own |
+
+ARM64 overwrites the first argument with the result, and there was no such machine to try it on.
+
 ## Figures
 
 Without the library, the tests' Python and C programs failed in all six runs. With it, none did.
@@ -46,4 +58,4 @@ Those are medians of seven, alternately. The first may be a cost of half, and ha
 
 ## What is left
 
-[A call that does not go through glibc's exported functions](open/run-signal-interrupts-paused-call.md).
+[Static programs, and ARM64](open/run-signal-interrupts-paused-call.md).

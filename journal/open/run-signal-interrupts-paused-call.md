@@ -2,7 +2,8 @@
 
 Below the gate, a paused open, mkdir, rename or `access` can fail with EINTR.
 
-**[Narrowed](../restarting-paused-calls.md)** to the calls that no library can wrap: those of a static program, and those that glibc makes for itself, as in `dlopen`.
+**[Narrowed](../restarting-paused-calls.md)** to the calls that no library can wrap: those of a static program, and on ARM64 those that glibc makes for itself, as in `dlopen`.
+A handler that was installed by `sysv_signal` or a raw system call, or after 16 others without `SA_RESTART`, has no stand-in either.
 The program also needs a handler without `SA_RESTART`, which Go, Rust's libraries and the JVM do not install.
 
 The kernel fails the call before the gate has heard of it, so the gate cannot know. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after that.

@@ -1,6 +1,7 @@
 """A signal fails no paused call, and the library that sees to it disturbs no program."""
 
 import os
+import platform
 import signal
 import sys
 
@@ -65,6 +66,46 @@ def test_a_signal_makes_no_call_of_pythons_fail(gated):
 @pytest.mark.parametrize("options", ["-O0", "-O2 -D_FORTIFY_SOURCE=2 -D_FILE_OFFSET_BITS=64"])
 def test_nor_of_a_program_whose_environment_was_cleared(gated, options):
     gated.run("env", "-i", compiled(gated.folder, UNDER_A_TIMER, "-DROUNDS=500", *options.split()))
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="a known issue elsewhere")
+def test_nor_an_open_that_glibc_makes_for_itself(gated):
+    code = """if True:
+        import _ctypes, os, pwd, signal, time
+        def facts():
+            for os.environ["TZ"] in ("UTC", "Asia/Tokyo"):
+                time.tzset()
+            _ctypes.dlclose(_ctypes.dlopen("libresolv.so.2"))
+            return time.tzname, pwd.getpwuid(0)
+        usual = facts()
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+        wrong = sum(facts() != usual for _ in range(2000))
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        exit(bool(wrong))
+    """
+    gated.python(code)
+
+
+def test_a_program_gets_its_own_handlers_back_and_may_chain_them(gated):
+    source = """
+        #include <errno.h>
+        #include <signal.h>
+        #include <unistd.h>
+        static volatile int calls;
+        static void counting(int number) { calls++; }
+        int main(void) {
+            struct sigaction old;
+            sigaction(SIGALRM, &(struct sigaction){.sa_handler = counting}, 0);
+            sigaction(SIGALRM, 0, &old);
+            ualarm(1000, 1000);
+            if (old.sa_handler != counting || pause() != -1 || errno != EINTR) return 1;
+            void (*before)(int, long, long) = (void *)signal(SIGALRM, SIG_IGN);
+            calls = 0, before(SIGALRM, 1, 1);
+            return calls != 1;
+        }
+    """
+    gated.run(compiled(gated.folder, source))
 
 
 def test_a_signal_still_ends_the_wait_for_a_pipe(gated):

@@ -359,3 +359,5 @@ char *mkdtemp(char *path) {
         if (errno != EINTR && errno != EEXIST) return NULL;
     }
 }
+
+#include "_signals.h"
