@@ -44,6 +44,24 @@ def test_a_cache_of_its_own_gives_only_what_the_catalog_has(trial, installer):
     assert (js.project / "node_modules" / valid / "index.js").exists()
 
 
+@pytest.mark.parametrize("own", ["", "UV_CACHE_DIR=../own"])
+def test_an_offline_uv_without_keels_variables_keeps_its_full_cache(trial, own):
+    py, index = Python(trial, "uv"), trial.serve(trial.dist)
+    for name in (valid := f"{py.name}valid", unlisted := f"{py.name}other", py.name):
+        (trial.dist / name).mkdir()
+        archive = wheel(trial.dist / name, name)
+    uv = f"{BIN}/uv pip install --python {py.python} --default-index {index}"
+    line = f"env -i HOME=$HOME PATH=$PATH {own} {uv} $0"
+    trial.plain("sh", "-c", f"{line} {valid} {unlisted}", py.name)
+    py.reset()
+    trial.publish(*trial.dist.glob(f"{valid}/*"), archive)
+    trial.victim = f"sha256:{sha256(archive)}"
+    trial.revoke()
+    for name, code in ((valid, 0), (py.name, 3), (unlisted, 5)):
+        trial.run("sh", "-c", f"{line} --offline", name, code=code)
+        trial.plain(py.python, "-c", f"import {name}; {name}.__file__.lower()", code=int(code > 0))
+
+
 def test_so_does_one_of_uvs(trial):
     py, index = Python(trial, "uv"), trial.serve(trial.dist)
     for name in (valid := f"{py.name}valid", py.name):

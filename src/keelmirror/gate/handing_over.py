@@ -12,11 +12,13 @@ import stat
 import sys
 
 from keelmirror.gate import certifi_bundles, outside, starting
+from keelmirror.gate.interpreters import own_words
 from keelmirror.gate.libraries import built_library
 from keelmirror.gate.programs import RELAY, call_of_installer, command_line, is_relay
 from keelmirror.gate.replacing import replace
 
 SETTINGS = "KEEL_HANDING_OVER"  # the launcher's path, and three lists of names, between bars
+CLEARED = "KEEL_CLEARED"  # tells that launcher that a script had taken keel's variables away
 _SHIMS = "/keel-shims/"
 _DOWNLOADERS = {"curl", "wget"}
 _PROXY, _TRUST = "KEEL_PROXY", "/run/trust/"
@@ -56,6 +58,7 @@ class HandOver:
             return False
         names = {*map(os.fsencode, _variables(pid))}
         lost = [it for it in self._carried if it.partition(b"=")[0] not in names]
+        lost.append(os.fsencode(f"{CLEARED}=1"))
         first = sys.executable, "-IS", self._launcher, "--handed", program
         return replace(pid, [*map(os.fsencode, first)], [] if b"KEEL_HOME" in names else lost)
 
@@ -113,8 +116,9 @@ class HandOver:
             return False
         if self._is_named(program) or self._is_named(words[0]):
             return True
-        if not self._interpreters.isdisjoint(map(_plain_name, (program, words[0]))):
-            return self._interprets_installer(words, pid)
+        for name in map(_plain_name, (program, words[0])):
+            if name in self._interpreters:
+                return self._interprets_installer(own_words(name, words), pid)
         return call_of_installer(program, call) not in (b"", call)  # a native one, renamed
 
     def _is_named(self, path: str) -> bool:
@@ -126,15 +130,11 @@ class HandOver:
         return is_listed and _SHIMS not in path
 
     def _interprets_installer(self, words: list[str], pid: int) -> bool:
-        """It knows no option, so each word after one may be its value, or else the script."""
+        """An option's value counts too, as a jar on the class path does."""
         for at, word in enumerate(words[1:], 1):
-            if word == "-c":
-                break
             if not word.startswith("-"):
                 if self._is_named(word) or self._is_named(_linked_program(word, pid)):
                     return True
-                if not words[at - 1].startswith("-"):
-                    break
             elif not word.startswith("--") and "m" in word:
                 module = word.partition("m")[2] or "".join(words[at + 1 : at + 2])
                 return _plain_name(module) in self._installers

@@ -5,6 +5,7 @@ import re
 from collections.abc import Iterable, Sequence
 
 from keelmirror.ecosystems import ECOSYSTEMS
+from keelmirror.gate.interpreters import own_words
 from keelmirror.toolchains import SUPPORT
 from keelmirror.toolchains.installers.installer import Installer, plain_name
 
@@ -28,19 +29,13 @@ def installer_named(name: str) -> Installer | None:
 
 
 def installer_in(words: Sequence[str]) -> tuple[Installer | None, int]:
-    """The one that a command starts, and which word names it.
-
-    It knows no interpreter's options, so each word after one may be its value, or the script.
-    """
-    for at, word in enumerate(words if plain_name(words[0]) in INTERPRETERS else words[:1]):
+    """The one that a command starts, and which word names it."""
+    name = plain_name(words[0])
+    words = own_words(name, [*words]) if name in INTERPRETERS else words[:1]
+    for at, word in enumerate(words):
         if module := re.fullmatch(r"-[^-m]*m(.*)", word):
             name = module[1] or "".join(words[at + 1 : at + 2])
             return installer_named(name.partition(".")[0]), at + (not module[1])
-        if word == "-c":
-            break
-        if not word.startswith("-"):
-            if installer := installer_named(os.path.basename(word)):
-                return installer, at
-            if at and not words[at - 1].startswith("-"):
-                break
+        if not word.startswith("-") and (installer := installer_named(os.path.basename(word))):
+            return installer, at
     return None, 0

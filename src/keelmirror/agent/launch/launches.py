@@ -37,6 +37,7 @@ from keelmirror.ecosystems.pins import open_regular
 from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused, UsageError, error_lines
 from keelmirror.gate.below import NO_GATE
+from keelmirror.gate.handing_over import CLEARED
 from keelmirror.run import environment, exemptions, gate_shims, launcher, trigger
 from keelmirror.run.installers import (
     INSTALLERS,
@@ -271,7 +272,7 @@ class LaunchServer:
         caches = self._guard.caches.link_for(launcher.GATED in request.env)
         own = trigger.lifted(request.env)
         env = environment.baseline(own, self._access, caches, Path(request.cwd))
-        self._guard.commands.latest = environment.changed(env, {COMMAND: None})
+        self._guard.commands.latest = environment.changed(env, {COMMAND: None, CLEARED: None})
         proxies.adopt(lambda name: own_value(env, name))
         if command.launcher:
             return await self._launch(request, service, command, env)
@@ -347,7 +348,7 @@ class LaunchServer:
         command.started = [*words[1 : at + 1], *arguments]
         if plan.program:
             program, word = plan.program, str(plan.program)
-        env = environment.changed(env, plan.env)
+        env = environment.changed(env, plan.env | {CLEARED: None})
         if command.gated:
             env |= trigger.for_gate() | trigger.for_musl(env, self._access.folder)
         if not (command.gated or command.installs or (installer and installer.manages(call))):

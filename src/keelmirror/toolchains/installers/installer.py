@@ -46,6 +46,7 @@ NO_OPTION = f"-X{os.path.basename(NOWHERE)}"  # Java does not start with it, and
 IN_FRONT = "put `keel run --` right in front of it"  # which the gate does itself, where it can
 NO_HOST = "keel.invalid"  # for lists of exemptions from the proxy, where an empty one is ignored
 GATED = "KEEL_GATED"  # which a launcher sets if its command is below the gate
+CLEARED = "KEEL_CLEARED"  # which the gate sets for an installer that had lost keel's variables
 EVICTED = "evicted"  # a file in each ecosystem's cache from which something was ever taken out
 # bash exports its own options in place of those that it was given, and lets nobody assign them.
 # So `env` puts those back, before each program that the script hands over to.

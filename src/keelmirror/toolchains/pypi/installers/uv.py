@@ -15,6 +15,7 @@ from keelmirror.roots import real_path
 from keelmirror.toolchains.installers.command_line import Words
 from keelmirror.toolchains.installers.eviction import Eviction
 from keelmirror.toolchains.installers.installer import (
+    CLEARED,
     NOT_HANDED_OVER,
     AgentAccess,
     Changes,
@@ -22,6 +23,7 @@ from keelmirror.toolchains.installers.installer import (
     Installer,
     Invocation,
     Plan,
+    own_value,
     past_its_shim,
 )
 from keelmirror.toolchains.installers.network import NeedsProxy, Network, usual_network
@@ -211,7 +213,10 @@ class Uv(Installer, NeedsProxy):
             common.upgrade_away(plan, wanted.versions, present, again)
         if is_pip and self.installs(call):
             plan.env["XDG_CONFIG_DIRS"] = uv_settings.with_index(call.env, access)
-        if not settings.is_set("no-cache"):
+        is_on_its_own = CLEARED in call.env and settings.is_set("offline")
+        if is_on_its_own and (own := _fuller_cache(call, words, wanted, cache)):
+            plan.env["UV_CACHE_DIR"], plan.prefetch = str(own), []
+        elif not settings.is_set("no-cache"):
             plan.keeps = call.env.get("UV_HTTP_TIMEOUT") == _PATIENT
             if plan.prefetch and all(it.filename for it in plan.prefetch):
                 plan.env[_CONCURRENCY] = call.env.get(_CONCURRENCY) or _CONNECTIONS
@@ -233,6 +238,26 @@ class Uv(Installer, NeedsProxy):
         (plan := self.plan(changed, access, cache)).env |= named
         plan.arguments = plan.arguments or arguments
         return plan
+
+
+def _fuller_cache(
+    call: Invocation, words: Words, wanted: WantedPackages, cache: Path
+) -> Path | None:
+    """The user's own, if it has more of what is wanted than keel's. The gate vets what uv takes
+    from there, but cannot tell what a wheel was built with.
+    """
+    named = words.value("--cache-dir") or own_value(call.env, "UV_CACHE_DIR")
+    usual = own_value(call.env, "XDG_CACHE_HOME") or Path(call.env.get("HOME", "/"), ".cache")
+    own = call.cwd / named if named else Path(usual, "uv")
+    names = {pin.release.project for it in wanted.holdings for pin in it.pins if pin.release}
+
+    def count(*folders: Path) -> int:
+        places = "wheels-v*/pypi/*", "wheels-v*/*/*/*"
+        found = {it.name for top in folders for place in places for it in top.glob(place)}
+        return len(found & names.union(wanted.versions))
+
+    has_more = count(own) > count(cache / uv_links.COPIED, cache / uv_links.LINKED)
+    return own if has_more and not any(own.glob("sdists-v*/[pi][yn]*/**/*.whl")) else None
 
 
 def _may_name_packages(script: str, cwd: Path) -> bool:
