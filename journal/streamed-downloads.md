@@ -28,7 +28,20 @@ Revoked bytes ran through `curl -k URL | sh`, `curl --noproxy`, `eval "$(curl UR
 
 Code for an unknown reader may be an endless stream too, so the relay holds it for 30 s and the proxy for 5 s or 64 MiB. After that a reader that unpacks as it goes has written files before it is refused.
 
-The proxy still decrypts a plain curl's download for a shell or an unpacker. That also works without the gate, and where an option such as `-w` adds to the output. It still refuses that download in an outage.
+## When the proxy leaves it to the gate
+
+The proxy used to decrypt for each address that ended as an archive does, and for each pipe into a shell or an unpacker. It then dropped the request's range and held the whole answer.
+So downloads in parts were wrong, steady ones timed out, and a wget with GnuTLS, which reads no variable for its CA, got no archive at all.
+
+| Option | Outcome |
+|---|---|
+| Never decrypt for curl or wget below the gate | Not sound: `-w "\n"`, which many have in `.curlrc`, changes the digest that the relay sees. So do ranges and a second address |
+| **Leave it to the gate if the bytes go to a file, or if the relay sees just one whole answer** | Chosen. Such a caller is "watched". `agent/base/pipes.py` |
+| Cut a watched caller's plain answer if it is stopped | Worse than no cut: the relay does not know the digest of a part, and passed that on to `eval`. It is now refused before its first byte, or else goes on whole |
+| Stream an archive to any other program, and hold only its end | Not built. A program that unpacks as it reads would have its files before the refusal |
+| **Hold it, and send two bytes a second meanwhile** | Chosen. No timeout for silence fires, and the whole takes no longer. A limit on speed still can, and a progress bar stands still |
+
+A part of an archive that the proxy reads costs a download of the whole, whose digest counts. A `wget -O- A B | sh` is still decrypted, and so fails with GnuTLS.
 
 ## Cost
 

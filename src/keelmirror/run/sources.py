@@ -37,6 +37,10 @@ def named_sources(call: Invocation) -> list[str]:
     return sorted(configured_sources(call).union(*map(_in_text, texts)))
 
 
+def is_archive(url: str) -> bool:
+    return bool(_ARCHIVE.search(url))
+
+
 def ecosystem_sources(kind: str, call: Invocation, lists: Iterable[Path] = ()) -> set[str]:
     """Those for one ecosystem's installers, of which the call is one, and in its `lists`."""
     installers = [it for it in INSTALLERS if it.ecosystem == kind]
@@ -102,7 +106,7 @@ def _in_text(text: str) -> set[str]:
     found, archives = set(), {}
     for match in _URL.finditer(text):
         url = match[0]
-        if _ARCHIVE.search(url) and not re.match(GIT_ARCHIVE, url):
+        if is_archive(url) and not re.match(GIT_ARCHIVE, url):
             archives[url.split("/", 3)[2]] = url
             continue
         before = text[max(0, match.start() - _LOOK_BACK) : match.start()]

@@ -141,6 +141,7 @@ class ProxyCaller:
         self.embeds_installer = False  # only its request shows that a Python installer is asking
         self.only_as = ""  # the one ecosystem that answers, where its host is not known as a source
         self.pipes_code = False  # what it downloads is unpacked or run, with no file in between
+        self.is_watched = False  # the gate judges what it downloads, if that arrives whole
         self.awaits_server = False  # for the answer to a request that `direct` has left to it
         self.held_back = False  # whether the answer under way leaves out something that is held
         self.require: Require | None = None  # for the answers that the proxy passes on

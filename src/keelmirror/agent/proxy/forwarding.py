@@ -11,16 +11,17 @@ from contextlib import closing, suppress
 from functools import partial
 from urllib.parse import SplitResult, urlsplit
 
-from keelmirror.agent.base.callers import ProxyCaller, Require
+from keelmirror.agent.base.callers import ProxyCaller
 from keelmirror.agent.base.namespaces import NAMESPACE
-from keelmirror.agent.base.pipes import is_piped_code
+from keelmirror.agent.base.pipes import distrusts_proxy, is_piped_code, is_watched
 from keelmirror.agent.base.withheld import Withheld
-from keelmirror.agent.proxy.passing import reset_on_close, retried, unreachable
+from keelmirror.agent.proxy.passing import end_in_order, reset_on_close, retried, unreachable
 from keelmirror.agent.proxy.plain_answers import body_of, copy_judged, field, without_brotli
 from keelmirror.agent.proxy.stray_uploads import is_stray_upload
 from keelmirror.agent.state.service import Service
 from keelmirror.errors import Refused
 from keelmirror.run.installers import INSTALLERS, PUBLIC_REGISTRIES, TOOLCHAINS, UPLOADERS
+from keelmirror.run.sources import is_archive
 from keelmirror.toolchains.installers.installer import authority
 from keelmirror.toolchains.pypi.installers.embedded import is_pips
 from keelmirror.wire import proxies, socks
@@ -62,12 +63,9 @@ async def is_forwarded(
         return False
     caller.reuses = False  # its next request may be for another host
     caller.wants_only_packages = False
-    caller.pipes_code = await asyncio.to_thread(is_piped_code, caller.process)
-    if caller.pipes_code:
+    named = await asyncio.to_thread(_sources_of, service, caller, head, host, port)
+    if named is None:
         return False
-    if host not in _NO_REGISTRIES and service.addresses.is_source(host, port):
-        return False
-    named = await asyncio.to_thread(lambda: caller.indexes)
     urls = [*named, *(url for _, url in service.config.sources)]
     urls += [upstream.url for upstream in await service.client.upstream.addresses()]
     if f"{host}:{port}" in map(authority, urls):
@@ -76,6 +74,22 @@ async def is_forwarded(
         if toolchain.unreported_sources and re.match(toolchain.unreported_sources, agent):
             caller.only_as = name
     return not (caller.only_as or (caller.process.pid, (host, port)) in service.addresses.redirects)
+
+
+def _sources_of(
+    service: Service, caller: ProxyCaller, head: bytes, host: str, port: int
+) -> list[str] | None:
+    """Those that a program names which is no installer. None if the agent must read it anyway."""
+    assert caller.process
+    caller.pipes_code = is_piped_code(caller.process)
+    caller.is_watched = is_watched(caller.process, caller.env, caller.pipes_code)
+    if caller.pipes_code and not caller.is_watched:
+        return None
+    if caller.is_watched and head.startswith(b"CONNECT ") and distrusts_proxy(caller.process):
+        return []
+    if host not in _NO_REGISTRIES and service.addresses.is_source(host, port):
+        return None
+    return [it for it in caller.indexes if not (caller.is_watched and is_archive(it))]
 
 
 async def forward(
@@ -93,6 +107,7 @@ async def forward(
     """
     host = hosts[0]
     reader, writer = near = await asyncio.open_connection(sock=connection.dup())
+    reset_on_close(connection)  # from now on, since the agent may be killed
     with closing(writer):
         try:
             head = await reader.readuntil(END_OF_HEAD)
@@ -109,7 +124,7 @@ async def forward(
                     raise
                 said = f"keel cannot reach {place}: {error}"
                 writer.write(f"HTTP/1.1 502 {said}\r\nConnection: close\r\n\r\n{said}\n".encode())
-                return None
+                return await end_in_order(writer.transport)
             with closing(far[1]):
                 if through and through.scheme in socks.SCHEMES:
                     through = None  # the far end is the host itself
@@ -137,13 +152,12 @@ async def forward(
                 head = await near[0].readuntil(END_OF_HEAD) if tunnel else head
                 head = without_brotli(head) if caller and not is_own else head
                 far[1].write(_as_only(head) if tunnel else _passed_on(head, through))
-                await _relay(near, far, head, caller.require if caller else None, is_own)
+                await _relay(near, far, head, caller, is_own)
         except Refused as error:
             for refusal in error.refusals:
                 withheld.refused(refusal)
-            reset_on_close(connection)
         except _BROKEN:
-            reset_on_close(connection)
+            pass
 
 
 async def _first_words(near: Stream, far: Stream) -> tuple[Stream, Stream, bytes]:
@@ -172,7 +186,7 @@ async def _relay(
     near: Stream,
     far: Stream,
     request: bytes | None = None,
-    require: Require | None = None,
+    caller: ProxyCaller | None = None,
     is_own: bool = False,
 ) -> None:
     """A tunnel, or else just one request, since the next may be for another host."""
@@ -205,12 +219,13 @@ async def _relay(
             status = head.split()[1]
             if status == b"101" or not status.startswith(b"1"):
                 switched.set_result(status == b"101")
-            if require and not (_HAS_NO_BODY.fullmatch(status) or request.startswith(b"HEAD ")):
+            if caller and not (_HAS_NO_BODY.fullmatch(status) or request.startswith(b"HEAD ")):
                 head, is_new = _as_last(head), b" HTTP/1.1\r\n" in request
-                await copy_judged(head, far[0], near[1], require, is_own=is_own, may_chunk=is_new)
+                await copy_judged(head, far[0], near[1], caller, is_own=is_own, may_chunk=is_new)
             else:
                 near[1].write(head if status.startswith(b"1") else _as_last(head))
         await _copy(far[0], near[1])
+        await end_in_order(near[1].transport)
     finally:
         sending.cancel()
 

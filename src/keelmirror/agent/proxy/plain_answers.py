@@ -11,19 +11,22 @@ import zlib
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import suppress
 
-from keelmirror.agent.base.callers import Require
-from keelmirror.errors import Refused
+from keelmirror.agent.base.callers import ProxyCaller
+from keelmirror.errors import Refused, error_lines
 from keelmirror.gate.magics import HEAD, looks_like_code
+from keelmirror.gate.telling import tell
+from keelmirror.run.launcher import COMMAND
 from keelmirror.toolchains.installers.installer import unsafe
 
 Decoder = Callable[[bytes], Iterator[bytes]]
 
 _CHUNK, _MOST_HELD = 1 << 18, 64 << 20  # bytes
-_HOLD = 5.0  # seconds, well within what programs wait for an answer's next byte
+_HOLD = 5.0  # seconds
+BYTE_PAUSE = 0.5  # seconds between the single bytes that keep a program from giving up meanwhile
 _HOLD_HEAD = 0.25  # seconds, while no byte of the body has come
 # wget tries again after a reset, and not after this. The promised byte never comes, so a curl
 # without `-f` fails too, and no shell gets text to run.
-_FORBIDDEN = b"HTTP/1.1 403 Refused by keel\r\nContent-Length: 1\r\nConnection: close\r\n\r\n"
+FORBIDDEN = b"HTTP/1.1 403 Refused by keel\r\nContent-Length: 1\r\nConnection: close\r\n\r\n"
 _BROTLI, _MOST_CODINGS = (b"br", b"BR", b"*"), 4
 _DATA = re.compile(rb"(audio|font|image|video)/|[^;]*(json|html|xml|csv?|css|event-stream|grpc)\b")
 
@@ -59,12 +62,12 @@ async def body_of(head: bytes, source: asyncio.StreamReader) -> AsyncIterator[tu
 
 def without_brotli(request: bytes) -> bytes:
     """The head of a request, which no longer asks for the one coding that the agent cannot read."""
+    return re.sub(rb"(?i)(?<=\naccept-encoding:)[^\r\n]*", lambda it: readable(it[0]), request)
 
-    def declined(line: re.Match[bytes]) -> bytes:
-        kept = [it for it in line[2].split(b",") if it.partition(b";")[0].strip() not in _BROTLI]
-        return line[1] + (b",".join(kept) or b" identity")
 
-    return re.sub(rb"(?i)(\naccept-encoding:)([^\r\n]*)", declined, request)
+def readable(accepted: bytes) -> bytes:
+    kept = [it for it in accepted.split(b",") if it.partition(b";")[0].strip() not in _BROTLI]
+    return b",".join(kept) or b" identity"
 
 
 def _from_zstd() -> Decoder:
@@ -138,11 +141,17 @@ def codings_in(values: Iterable[bytes]) -> list[bytes]:
     return codings
 
 
+async def tell_refusal(caller: ProxyCaller, error: Refused) -> None:
+    """On its standard error, for a downloader, and where no `keel run` will end with it."""
+    if caller.process and (caller.is_watched or COMMAND not in caller.env):
+        await asyncio.to_thread(tell, caller.process.pid, error_lines(error))
+
+
 async def copy_judged(
     head: bytes,
     source: asyncio.StreamReader,
     sink: asyncio.StreamWriter,
-    require: Require,
+    caller: ProxyCaller,
     *,
     is_own: bool,
     may_chunk: bool,
@@ -150,12 +159,13 @@ async def copy_judged(
     """An answer that has a body, head and all. If this raises, its end has not gone out.
 
     One that `is_own` comes from a server of the caller's own command, and so is no download.
+    One for a watched caller is never cut, since the gate would not know a part of it.
     """
     try:
         codings = codings_in(re.findall(rb"(?i)\ncontent-encoding:(.*)", head))
     except Refused:
         if not is_own:
-            sink.write(_FORBIDDEN)
+            sink.write(FORBIDDEN)
             raise
         codings = []
     coding, stated = field(head, b"transfer-encoding").lower(), field(head, b"content-length")
@@ -166,19 +176,30 @@ async def copy_judged(
         head = re.sub(rb"^\S+(.*\n)", rb"HTTP/1.1\1Transfer-Encoding: chunked\r\n", head)
         pieces = _in_chunks(pieces)
     digests, held, size, may_hold = Digests(codings), [head], 0, True
+    timer: asyncio.TimerHandle
+    has_begun = False  # whether a byte of the content has gone on
 
     def release() -> None:
+        nonlocal has_begun
+        has_begun |= bool(size)
         if not sink.is_closing():
             sink.writelines(held)
         held.clear()
 
-    def stop_holding() -> None:
-        nonlocal may_hold
-        may_hold = False
-        release()
+    def go_on() -> None:
+        nonlocal may_hold, timer
+        if caller.is_watched or loop.time() - began > _HOLD:
+            may_hold = False
+            release()
+            return
+        timer = loop.call_later(BYTE_PAUSE, go_on)
+        if held and not sink.is_closing():
+            piece = held.pop(0)
+            sink.write(piece if piece is head else piece[:1])
+            held[:0] = [piece[1:]] if piece is not head and piece[1:] else []
 
     is_data, loop = _DATA.match(field(head, b"content-type").lower()), asyncio.get_running_loop()
-    timer = loop.call_later(_HOLD, stop_holding)
+    began, timer = loop.time(), loop.call_later(BYTE_PAUSE, go_on)
     # A server may wait with its body until the program has had the head.
     head_timer = loop.call_later(0 if is_data else _HOLD_HEAD, release)
     try:
@@ -197,12 +218,15 @@ async def copy_judged(
     finally:
         timer.cancel()
         head_timer.cancel()
-    if size and (digests.is_code or not (is_own and is_data)):
+    is_left_to_gate = caller.is_watched and has_begun
+    is_due = size and (digests.is_code or not (is_own and is_data)) and not is_left_to_gate
+    if is_due and caller.require:
         try:
-            await require(digests.all())
-        except Refused:
+            await caller.require(digests.all())
+        except Refused as error:
+            await tell_refusal(caller, error)
             if held and held[0] is head:
-                sink.write(_FORBIDDEN)
+                sink.write(FORBIDDEN)
             raise
     release()
 
