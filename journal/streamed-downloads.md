@@ -26,7 +26,7 @@ Revoked bytes ran through `curl -k URL | sh`, `curl --noproxy`, `eval "$(curl UR
 | **Ask about every answer, unless a process of the same command serves it** | Chosen. A test suite may get thousands from its own server, and those are no downloads: that server has the bytes already, or fetched them itself |
 | Decode Brotli | It needs one more library. The proxy takes it out of `Accept-Encoding`, and refuses an answer that has it all the same |
 
-Code for an unknown reader may be an endless stream too, so the relay holds it for 30 s and the proxy for 5 s or 64 MiB. After that a reader that unpacks as it goes has written files before it is refused.
+Code for an unknown reader may be an endless stream too, so the relay holds it for 30 s and the proxy for 5 s or 64 MiB. After that a reader that unpacks as it goes has written files before it is refused. An archive whose address ends as a package's does is no endless stream, and the relay holds it to its end.
 
 ## When the proxy leaves it to the gate
 

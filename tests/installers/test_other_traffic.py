@@ -168,6 +168,15 @@ def test_a_slow_download_that_is_stopped_does_not_run(trial, site):
             assert not has_run(trial, line) and REASON in trial.result.stderr, (line, trial.result)
 
 
+def test_nor_an_archive_that_takes_long_for_a_reader_that_keel_does_not_know(trial, site):
+    archive = tar_bytes({"tool": f"echo {trial.name} ran\n", "zeal": os.urandom(1 << 18).hex()})
+    site.pages, site.pause = {"a.tar.gz": archive}, 33
+    revoke(trial, archive)
+    code = 'import sys, tarfile; tarfile.open(None, "r|gz", sys.stdin.buffer).extractall()'
+    line = f"curl -s {site.url}/slow/a.tar.gz | {sys.executable} -c '{code}' || sh tool"
+    assert not has_run(trial, line) and REASON in trial.result.stderr, trial.result.output
+
+
 def test_a_stream_reaches_a_loop_and_a_compressor(trial, site):
     site.pages["events"] = b"first\nlater\n"
     curl = f"curl -sN {site.url}/slow/events"
@@ -181,6 +190,8 @@ _LOOP = "while read -r it; do :; done"
 READERS = {
     "{} | sh": True,
     "{} | env A=1 sh": True,
+    "ln -s /bin/sh sudo; {} | ./sudo -c 'sleep 600; : -u node sh'": True,
+    "ln -s /bin/sh sudo; {} | ./sudo -c 'sleep 600; : tee log'": False,
     "{} | gzip -dc >file": True,
     "{} | xz --decompress | tar x": True,
     "sh < <({})": True,

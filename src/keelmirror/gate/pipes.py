@@ -23,7 +23,6 @@ _TRIES, _PAUSE = 10, 0.01  # seconds
 _SAVED_INPUT = 10  # where bash keeps its own input during a redirection
 _FROM_INPUT = re.compile(r"--?|-[a-z]*s[a-z]*|/dev/stdin")
 _FILTERS = re.compile(r"tee|cat|pv")  # which pass it on
-_KNOWN = _UNPACKERS, _DECOMPRESSORS, _COMPRESSORS, _INTERPRETERS, _FILTERS
 
 _Readers = dict[str, list[tuple[int, int]]]  # for each pipe, processes and their descriptors
 
@@ -77,13 +76,19 @@ def _is_taken(writer: int, readers: _Readers) -> bool | None:
 
 def _takes(pid: int, descriptor: int, readers: _Readers) -> bool | None:
     name, words = _name(pid), _text(pid, "cmdline").split("\0")[1:-1]
-    if name in _WRAPPERS:  # whose program may be hidden, or yet to start
-        for at, program in enumerate(map(os.path.basename, words), 1):
-            if any(it.fullmatch(program) for it in _KNOWN):
-                name, words = program, words[at:]
-                break
-        else:
-            return (name == "sudo" and any(map(_SHELL_OPTION.fullmatch, words))) or None
+    if name not in _WRAPPERS:
+        return _takes_as(name, words, pid, descriptor, readers)
+    # Its program may be hidden, or yet to start. Any word may name it, also in a shell's line.
+    words = " ".join(words).split()
+    for at, program in enumerate(map(os.path.basename, words), 1):
+        if _takes_as(program, words[at:], pid, descriptor, readers):
+            return True
+    return (name == "sudo" and any(map(_SHELL_OPTION.fullmatch, words))) or None
+
+
+def _takes_as(
+    name: str, words: list[str], pid: int, descriptor: int, readers: _Readers
+) -> bool | None:
     if _FILTERS.fullmatch(name):
         return _is_taken(pid, readers)
     if _DECOMPRESSORS.fullmatch(name) or (

@@ -30,11 +30,13 @@ else:
 _CHUNK, _IN_MEMORY = 1 << 20, 16 << 20  # bytes
 # Seconds for which it is held, unless its reader runs or unpacks it. Either may be endless.
 _HOLD_DATA, _HOLD_CODE = 0.1, 30.0
+_PACKAGES = ".tar.gz", ".tgz", ".tar.bz2", ".tar.xz", ".tar", ".zip", ".whl", ".crate", ".jar"
 
 
 class _Relay:
-    def __init__(self, source: int, sink: int, home: str) -> None:
-        self._source, self._sink, self._home = source, sink, home
+    def __init__(self, source: int, sink: int, home: str, is_file: bool) -> None:
+        """What `is_file` is no endless stream, so an archive is held however long it takes."""
+        self._source, self._sink, self._home, self._is_file = source, sink, home, is_file
         self._held, self._size = list[bytes](), 0
         self._spool: IO[bytes] | None = None
         self.code, self.running = 1, _thread.allocate_lock()
@@ -66,7 +68,7 @@ class _Relay:
                 from keelmirror.gate.pipes import feeds_code
 
                 limits = []
-                if not feeds_code(os.getpid()):
+                if not ((self._is_file and looks_like_code(head)) or feeds_code(os.getpid())):
                     self._release()
             digest.update(chunk := os.read(self._source, _CHUNK))
             head += chunk[: max(0, HEAD - len(head))]
@@ -122,7 +124,9 @@ def main(home: str, program: str, *argv: str) -> int:
     os.close(spare)
     sink, (source, inlet) = os.dup(1), os.pipe()
     shared = [it for it in (1, 2) if os.path.sameopenfile(it, sink)]
-    relay, is_started = _Relay(source, sink, home), False
+    paths = (it.partition("#")[0].partition("?")[0] for it in argv if "://" in it)
+    is_file = any(it.lower().endswith(_PACKAGES) for it in paths)
+    relay, is_started = _Relay(source, sink, home, is_file), False
     for fd in shared:
         os.dup2(inlet, fd)
     os.close(inlet)
