@@ -19,6 +19,8 @@ None but the last was built.
 - **Chosen: `packages` is a link to a folder outside the caches.** Environments link to the real folder. Every erasure stays as it is, removes the link, and makes one to a new, empty folder.
   Nothing in an old folder can be installed again, and no environment changes, as if PDM had copied.
 
+Below the gate PDM now copies after all, since links [shared edits](bugs/run-pdm-edit-reaches-next-install.md), and the gate's hook also runs under `-I`. The link remains for commands without the gate.
+
 ## What is removed later
 
 A wheel in an old folder goes once no command runs, if it has no referrer, or each is gone from a `site-packages` that still exists. A project that is out of sight may have been moved, or be another container's.

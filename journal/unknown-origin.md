@@ -40,7 +40,17 @@ Only an installer is refused, since `cp`, `twine` and a virus scanner must read 
 without opening it, and an installer may be unknown to keel, so what was laid from an unknown digest is also refused at the end. `uv run` opens a project's path wheel only to read its metadata, and may, if that wheel is installed.
 
 Without the gate no build is seen, so there a wheel that was just built needs the option too. Passing every local archive there would have kept the bug.
-The rule is for Python and npm. A Go proxy or a Maven repository in a folder is still judged only for stops: a first version refused those by accident, and nothing records their builds.
+
+## Maven repositories and Go proxies that are folders
+
+At first these were judged only for stops, since nothing recorded their builds. They are now vetted as cached downloads are, but intake admits upstream's file only if it has the same bytes.
+
+- **Which files.** Refusing each jar that lies as in a repository would refuse test data, which Maven's JVM copies too. Maven copies what it resolves from a folder among its private downloads, so a file
+  there that the agent never served is exactly such a one. Gradle reads in place, so its init script names the folders. `mavenLocal()` is left out: `mvn install` is the user's own word for a jar.
+- **Builds.** Following builders, as above, waits for their end, and Gradle's daemon does not end. But a build reads the jar that it publishes, and the gate is asked then. So a jar below `target` or `build` that is younger
+  than the Maven or Gradle which reads it counts as built. A jar that is copied there while a daemon runs counts too. A build into another folder needs the option.
+- **Go** was first denied the unpacked sources. Its index in `GOCACHE` keeps such an error, so the build went on failing after an import. It is now denied the zip in the folder. So a module that the option has let in stays.
+- **The option** is read from the reader's own variables. A daemon keeps those of its start, so commands with the option have daemons of their own.
 
 ## Comparing files
 

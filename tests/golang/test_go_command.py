@@ -299,11 +299,16 @@ def test_the_teams_proxy_is_not_replaced_by_a_public_namesake(site, how):
     env |= {"GOPRIVATE": lib, "GONOPROXY": "none"} if "private" in how else {}
     assert "same v1.0.0>" in site.go("run", f"{HOST}/same/cmd/say@latest", **env)
     said = site.go("run", f"{lib}/cmd/say@v1.0.0", code=None, **env)
+    if how == "in a folder":
+        assert "the catalog has no such file" in said and "stranger" not in said
+        site.trial.allow_unknown_files()
+        said = site.go("run", f"{lib}/cmd/say@v1.0.0", **env)
     assert ("namesake" if how == "on the web" else "team's>") in said and "stranger" not in said
     assert "private" not in how or not site.heard_of("billing")
 
 
 def test_a_zip_in_a_file_proxy_is_stopped_by_its_digest(site):
+    site.trial.allow_unknown_files()
     lib = (folder := Proxy(site.trial.dist)).add(f"{HOST}/lib")
     golang.project(site.project, [lib], folder)
     own, go = folder.folder.as_uri(), site.trial.folder / "bin/go"

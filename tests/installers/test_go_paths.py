@@ -128,7 +128,8 @@ def folder(build):
     build.unlocked()
     other = build.other_proxy()
     shutil.rmtree(build.proxy.at(build.path))
-    return Attempt(["go", "run", "-mod=mod", "."], {"GOPROXY": f"file://{other}"})
+    env = {"GOPROXY": f"file://{other}", "KEEL_ALLOW_UNKNOWN_FILES": "1"}
+    return Attempt(["go", "run", "-mod=mod", "."], env)
 
 
 @path

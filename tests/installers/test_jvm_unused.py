@@ -46,6 +46,7 @@ def revoke_jar(trial, pom):
 
 @pytest.mark.parametrize("named_by", ["the project", "a library", "the settings"])
 def test_maven_is_refused_only_what_it_takes_from_a_file_repository(trial, named_by):
+    trial.allow_unknown_files()
     folder, lib = Repository(trial.dist), trial.lib
     trial.central.add(lib, "0")  # so that a hold by name finds the project
     trial.keel("fetch", "--to", trial.folder, f"{GROUP}:{lib}:0")

@@ -249,6 +249,7 @@ def test_gradle_still_gets_what_is_no_package_from_other_hosts(trial):
 def test_maven_fails_if_it_has_copied_a_stopped_file_that_nothing_announced(trial):
     """Only a library's POM names the `file:` repository, and the project lies in that folder."""
     maven.equip(trial, trial.central.url)
+    trial.allow_unknown_files()
     hidden = Repository(trial.project).add("hidden")
     where = maven.taking_from(trial.project.as_uri())
     trial.central.add("top", more=needing("hidden:1.0.0") + where)
@@ -262,6 +263,7 @@ def test_maven_fails_if_it_has_copied_a_stopped_file_that_nothing_announced(tria
 @pytest.mark.parametrize("named_in", ["library", "parent", "parent's property"])
 def test_maven_compiles_against_no_stopped_jar_from_a_librarys_folder(trial, named_in):
     maven.equip(trial, trial.central.url)
+    trial.allow_unknown_files()
     hidden, url = Repository(trial.dist).add("hidden"), trial.dist.as_uri()
     inherited, own = {
         "library": ("", maven.taking_from(url)),

@@ -1,4 +1,4 @@
-"""PDM's `install.cache`, with which an environment's files are links into its cache."""
+"""PDM's `install.cache`, with which environments link into its cache, unless keel's hook runs."""
 
 from concurrent.futures import ThreadPoolExecutor
 from glob import glob
@@ -33,11 +33,41 @@ def pdm(trial):
     return trial
 
 
-def installed(trial, folder, name):
+UNHOOKED = """
+import sys
+sys.meta_path[:] = [it for it in sys.meta_path if getattr(it, "__name__", "") != "Imports"]
+from pdm.core import main
+main(["sync"])
+"""
+
+
+def installed(trial, folder, name, *, hooked=True):
     project = write_files(trial.folder / folder, {"pyproject.toml": PYPROJECT.format(name)})
     trial.run("pdm", "lock", cwd=project)
+    if not hooked:
+        trial.run(PDM.with_name("python"), "-c", UNHOOKED, cwd=project)
     trial.keel("install", cwd=project)
     return project
+
+
+def sharing_an_edit(trial, *install):
+    """Which of an earlier and a later environment have the edit that was made in a third."""
+    trial.publish(wheel(trial.dist, trial.name, "1.0.0"))
+
+    def module_in(folder):
+        files = {"pyproject.toml": PYPROJECT.format(trial.name)}
+        trial.plain(*install, cwd=(project := write_files(trial.folder / folder, files)))
+        return next(project.glob(f".venv/lib/*/*/{trial.name}/__init__.py"))
+
+    earlier = module_in("earlier")
+    module_in("edited").write_text("EDITED = True\n")
+    return [it for it in (earlier, module_in("later")) if "EDITED" in it.read_text()]
+
+
+@pytest.mark.parametrize(("method", "options"), [("symlink", []), ("hardlink", ["--no-gate"])])
+def test_an_edit_in_one_environment_reaches_no_other(pdm, method, options):
+    pdm.plain("pdm", "config", "install.cache_method", method)
+    assert not sharing_an_edit(pdm, *pdm.cluster.program, "run", *options, "pdm", "install")
 
 
 @pytest.mark.parametrize("by", ["name", "digest"])
@@ -45,7 +75,8 @@ def test_a_stop_leaves_other_projects_environments_whole(pdm, by):
     good = f"{pdm.name}good"
     bad = wheel(pdm.dist, pdm.name, "1.0.0")
     pdm.publish(bad, wheel(pdm.dist, good, files={f"{good}/more.py": "WORD = 'whole'\n"}))
-    project, other = installed(pdm, "one", good), installed(pdm, "two", pdm.name)
+    project = installed(pdm, "one", good, hooked=False)
+    other = installed(pdm, "two", pdm.name, hooked=False)
     assert next(project.glob(f".venv/lib/*/*/{good}/more.py")).is_symlink()
     pdm.cluster.revoke(pdm.victim if by == "name" else f"sha256:{sha256(bad)}")
     assert pdm.victim in pdm.keel("install", cwd=other, code=3).stderr
@@ -96,6 +127,6 @@ def test_a_cache_that_a_job_names_is_not_used(pdm):
     """No stop would reach what PDM has built or unpacked there."""
     pdm.publish(wheel(pdm.dist, pdm.name, "1.0.0"))
     pdm.env["PDM_CACHE_DIR"] = str(own := pdm.folder / "own")
-    project = installed(pdm, "one", pdm.name)
+    project = installed(pdm, "one", pdm.name, hooked=False)
     assert next(project.glob(f".venv/lib/*/*/{pdm.name}/*.py")).resolve().is_relative_to(pdm.home)
     assert not own.exists()

@@ -10,7 +10,7 @@ from itertools import islice
 from pathlib import Path
 
 from keelmirror.agent.base.callers import Process
-from keelmirror.agent.gate import local_wheels, outages, unknown_archives
+from keelmirror.agent.gate import local_repositories, local_wheels, outages, unknown_archives
 from keelmirror.agent.gate.answers import (
     Asker,
     Message,
@@ -62,6 +62,8 @@ class ArchiveJudge:
 
         def read() -> tuple[Pin, ...]:
             is_known = unknown_archives.note_origin(service, named, digest, reader, is_new)
+            if is_new:
+                local_repositories.note_if_built(service.home, named, digest, reader)
             if path.suffix == ".whl":
                 wheel_digests.remember(
                     local_wheels.memory_of(service), path, is_new and not is_known

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from keelmirror.agent.caches import copies
 from keelmirror.agent.caches.caches import OTHER
-from keelmirror.agent.gate import downloads
+from keelmirror.agent.gate import downloads, local_repositories
 from keelmirror.agent.gate.cached_archives import download_at, is_in_a_cache
 from keelmirror.agent.gate.downloads import Download, call_of_reader, is_taking, taker_of
 from keelmirror.agent.gate.verdicts import Verdicts
@@ -16,6 +16,7 @@ from keelmirror.ecosystems.pins import Holding
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, Refusal, Refused
 from keelmirror.install.comparing import read_file
+from keelmirror.install.origins import OPTION
 from keelmirror.toolchains import SUPPORT, file_hashes
 from keelmirror.toolchains.cargo.scan.edits import edits_in, undo_edits
 from keelmirror.verify.leaves import Entry, Project
@@ -71,15 +72,23 @@ class DownloadVetting:
         return await self._refusal(holding.path, download, "leave the choice of a store to keel")
 
     def may_vet(self, archive: Path) -> bool:
-        """A private one came through the agent, or from a `file:` repository."""
+        return self._is_in_foreign_cache(archive) or local_repositories.may_be_artifact(archive)
+
+    def _is_in_foreign_cache(self, archive: Path) -> bool:
         return not self._is_private(archive) and is_in_a_cache(archive)
 
     async def of_archive(
         self, path: Path, digest: bytes, pid: int, proxy: str, since: int, is_new: bool = False
     ) -> Refusal | None:
-        if not self.may_vet(path):
-            return None
-        download = await asyncio.to_thread(download_at, path, digest, pid, proxy, since, is_new)
+        """A private one came through the agent, or from a `file:` repository."""
+        download, service = None, self._service
+        if self._is_in_foreign_cache(path):
+            download = await asyncio.to_thread(download_at, path, digest, pid, proxy, since, is_new)
+        is_served = service.caches and service.caches.served_as(digest)
+        if self.may_vet(path) and not (download or is_served):
+            download = await asyncio.to_thread(
+                local_repositories.taken_at, service.home, path, digest, pid, proxy
+            )
         return await self._refusal(path, download)
 
     def _edit_in(self, crate: Holding) -> Refusal | None:
@@ -98,12 +107,24 @@ class DownloadVetting:
             if error.cause is not Cause.UNLISTED:
                 return error.refusals[0]
         assert it and it.pin.release
+        if it.is_local:
+            why = "it comes from a `file:` address, and the catalog has no such file"
+            step = f"import that folder, or pass {OPTION}"
+            return Refusal(str(it.pin.release.release), Cause.UNLISTED, "unlisted", why, step)
         step = step or f"delete {place}, so that it is fetched through keel"
         if self._is_private(place) and (restores := self._service.restores):
             restores.note_foreign(it.pin.release.ecosystem, str(place))
             step = "start the installer by its name, so that it downloads through keel"
         why = f"the catalog allows no such file; it is in {place}"
         return Refusal(str(it.pin.release.release), Cause.UNLISTED, "unlisted", why, step)
+
+    async def _is_admitted(self, file: Target, digest: bytes) -> bool:
+        """Intake admits upstream's file only if that has these bytes."""
+        client = self._service.client
+        (leaves,) = await client.lookup([file], from_upstream=False)
+        if any(type(it) is Entry and file.names(it) and it.was_admitted for it in leaves):
+            return True
+        return await client.upstream.admit_if(file, digest)
 
     async def _is_allowed(self, place: Path, download: Download, target: Target) -> bool:
         client, pin = self._service.client, download.pin
@@ -117,6 +138,8 @@ class DownloadVetting:
             (leaves,) = await client.lookup([target.whole], from_upstream=False)
             if not any(type(it) is Project and not it.upstream for it in leaves):
                 return True
+        if download.is_local and not await self._is_admitted(target, pin.digests[0]):
+            return False
         targets = [target]
         if pin.tags:  # so that no wheel of another platform is admitted
             (leaves,) = await client.lookup([target.whole])

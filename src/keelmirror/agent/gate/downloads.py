@@ -39,6 +39,7 @@ class Download(NamedTuple):
     pin: Pin  # with its archive's digest, if that is at hand
     is_from: Callable[[IO[bytes]], bool] | None = None  # for an archive with any other digest
     is_private: bool = False  # then it comes from the catalog only if it is published here
+    is_local: bool = False  # from a folder. It may be a team's own, so no namesake is admitted
 
 
 def taker_of(place: Path) -> str:

@@ -10,6 +10,7 @@ from hashlib import sha256
 from pathlib import Path
 
 from keelmirror.ecosystems.pins import READ_ERRORS
+from keelmirror.home import ALLOW_UNKNOWN
 from keelmirror.toolchains.installers.eviction import Eviction
 from keelmirror.toolchains.installers.installer import (
     GATED,
@@ -133,7 +134,8 @@ def _settings(env: Mapping[str, str], access: AgentAccess, cache: Path, own: Pat
     home = _home_for(own, cache)
     properties = jvm.properties(env, access) | {_PROPERTY: str(home)}
     if env.get(GATED):  # a daemon from outside the gate would open any file for this build
-        properties[_REGISTER] = str(home / "daemon/gated")
+        kind = "unknown-files" if env.get(ALLOW_UNKNOWN) == "1" else "gated"  # which it keeps
+        properties[_REGISTER] = str(home / "daemon" / kind)
     words = [shlex.quote(f"-D{name}={value}") for name, value in properties.items()]
     return {
         HOME: str(home),

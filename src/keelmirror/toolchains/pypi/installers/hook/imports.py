@@ -1,4 +1,5 @@
-"""Undoes what keel's variables change for pip and the HTTP libraries, once one is imported.
+"""Undoes what keel's variables change for pip and the HTTP libraries, once one is imported, and
+keeps PDM from linking into keel's cache.
 
 It judges nothing. `gate/_restart.c` runs it in each Python from 3.8 on, even under `-I`, while that
 is still starting. So it imports nothing yet, and needs no PYTHONPATH.
@@ -24,7 +25,16 @@ class Imports:
             return _changed(name, path, _load("http_libraries").name_pip)
         if name == "pip._internal.commands.install" and _pip_needs_handing_over():
             return _changed(name, path, _load("imported_pip").install_apart)
+        if name == "pdm.installers.manager":
+            return _changed(name, path, _make_pdm_copy)
         return None
+
+
+def _make_pdm_copy(module):
+    """With `install.cache`, all environments would link to the same files, and share each edit.
+    No variable turns that off.
+    """
+    module.InstallManager.use_install_cache = property(lambda _: False, lambda *_: None)
 
 
 def _load(name):
