@@ -41,7 +41,7 @@ STEPS = [
     Step("curl -fsSo $d/data.json $SITE/data.json; wc -c < $d/data.json"),
     Step(f"wget -qO $d/data.json $SITE/data.json; {PYTHON} -m json.tool $d/data.json"),
     Step(f"""{PYTHON} -c 'import sys; print(sys.argv[1])' "$(curl -fsS $SITE/data.json)" """),
-    Step("wget -qO- $SITE/data.json | sort | gzip -n > $d/z; zcat $d/z"),
+    Step("wget -qO- $SITE/data.json | gzip -n > $d/z; zcat $d/z"),
     Step("curl -fsS $SITE/missing"),
     Step("echo 'echo own $1' > $d/own; sh $d/own a; . $d/own; bash -eu < $d/own"),
     Step(f"echo 'assert 0' > $d/test_it.py; {PYTHON} -B -m unittest discover -s $d 2>/dev/null"),
