@@ -189,6 +189,12 @@ def test_the_end_of_a_waiver_stands_and_so_does_a_new_one(backup, young):
     assert [waived(it) for it in both_ways(later, mirror)] == [1, 1]
 
 
+def test_a_person_ends_a_waiver_that_only_the_other_history_has(backup, young):
+    (mirror := fork(backup)).write(Waive(young, 3600, "a hotfix"))
+    backup.write(Publish(upload("later").entry), Waive(young, 0, "done"))
+    assert [waived(it) for it in both_ways(backup, mirror)] == [0, 0]
+
+
 def test_a_mirror_that_cannot_be_merged_names_the_settings_that_only_it_has(backup, young):
     backup.write(Waive(young, 3600, "a hotfix"))
     mirror = fork(backup)

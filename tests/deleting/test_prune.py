@@ -1,6 +1,9 @@
 """`keel prune`, on a running cluster."""
 
+import re
 import time
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
 import pytest
 from msgspec.structs import replace
@@ -77,11 +80,13 @@ def test_what_was_just_put_back_is_not_old(site):
 
 
 @pytest.mark.parametrize("when", ["before", "after"])
-@pytest.mark.parametrize("change", ["rebuilt", "unsent", "other bytes"])
+@pytest.mark.parametrize("change", ["rebuilt", "unsent", "forbidden", "other bytes"])
 def test_a_copy_stays_unless_upstream_sends_the_same_bytes(site, upstream, change, when):
     def spoil():
         if change == "rebuilt":
             upstream.add_python(name, files={"new.py": ""}, listed=listed)
+        elif change == "forbidden":
+            upstream.twists[re.escape(path)] = lambda said: Said(403)
         elif change == "unsent":
             del upstream.files[path]
         else:
@@ -367,3 +372,26 @@ def test_a_freed_copy_comes_back_with_its_age_and_its_waiver(make_cluster, upstr
     cluster.configure(name, intake=replace(intake, min_age=3600))
     cluster.restart(name)
     fetch(cluster, target, home="later")
+
+
+def test_use_while_upstream_is_asked_counts_and_a_silent_one_is_given_up(make_cluster, upstream):
+    def hang(said):
+        asked.set()
+        ended.wait()
+        return said
+
+    cluster, asked, ended = make_cluster(mirrors=1, **upstream.options), Event(), Event()
+    for version in "12":
+        upstream.add_python("slowcopy", version)
+    cluster.keel("fetch", "pkg:pypi/slowcopy@1", "--to", "out")
+    publish_long_ago(cluster, [upload("slowown", it) for it in "12"])
+    time.sleep(4)
+    upstream.twists["/files/slowcopy.*"] = hang
+    with ThreadPoolExecutor() as pool:
+        try:
+            pruning = pool.submit(prune, cluster, "pypi/slow", 0, "--older-than=2", "--timeout=30")
+            assert asked.wait(120)
+            fetch(cluster, "pkg:pypi/slowown@1")
+            assert pruning.result()["deleted"] == ["pkg:pypi/slowown@2"]
+        finally:
+            ended.set()

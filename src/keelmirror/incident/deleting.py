@@ -30,7 +30,7 @@ from keelmirror.wire.deleting import (
     ServedFiles,
 )
 from keelmirror.wire.http import Caller
-from keelmirror.wire.queries import MAX_PRESENT, PRESENT, STILL_COMPARING, UpstreamQuery
+from keelmirror.wire.queries import MAX_PRESENT, PRESENT, STALLED, STILL_COMPARING, UpstreamQuery
 from keelmirror.wire.writes import MAX_OPS, Delete
 
 RETRY_SECONDS = 0.5
@@ -70,11 +70,11 @@ class Deletions:
     async def choose(self) -> list[Choice]:
         if len(self.ask.targets) > MAX_OPS:
             raise UsageError(f"one command takes at most {MAX_OPS:,} targets")
-        choices = await self._choose(self.ask)
+        choices, began = await self._choose(self.ask), time.monotonic()
         hints = any(it.hints for it in choices)
-        served = await self._served(choices) if hints else []
         unsure = [*{it.target.partition("?")[0]: None for it in choices if it.unsure}]
         spared = await self._not_upstream(unsure) if unsure else {}
+        served = await self._served(choices, int(time.monotonic() - began)) if hints else []
         if not (hints or unsure):
             return choices
         again = await self._choose(replace(self.ask, served=served, spared=spared))
@@ -94,11 +94,20 @@ class Deletions:
             for at in range(0, len(names), MAX_PRESENT)
         ]
 
+        async def answer(query: UpstreamQuery) -> bytes | None:
+            deadline = time.monotonic() + self.timeout
+            while True:
+                try:
+                    if (said := await client.queries.ask(query)) != STILL_COMPARING:
+                        return said
+                    deadline = time.monotonic() + self.timeout
+                except Refused as error:
+                    if STALLED not in error.refusals[0].reason or time.monotonic() > deadline:
+                        raise
+
         async def ask(query: UpstreamQuery) -> None:
             with suppress(Refused):
-                while (said := await client.queries.ask(query)) == STILL_COMPARING:
-                    pass
-                if said:
+                if said := await answer(query):
                     spared.update(dict.fromkeys(query.subjects, "upstream no longer has it"))
                     for name in msgspec.json.decode(said, type=list[str]):
                         spared.pop(name, None)
@@ -137,14 +146,14 @@ class Deletions:
         finally:
             await caller.close()
 
-    async def _served(self, choices: list[Choice]) -> list[bytes]:
+    async def _served(self, choices: list[Choice], waited: int) -> list[bytes]:
         """Raises unless every mirror has a whole record of that time."""
         hints = list({hint for it in choices for hint in it.hints})
         versions = {it.target: it.hints[0] for it in choices if it.hints}
         mirrors = await current_mirrors(self.config)
         caller = Caller(auditing_token(self.config.token), self.config.ca)
         question, gaps = (
-            Served(hints, self.ask.older_than, versions),
+            Served(hints, self.ask.older_than + waited, versions),
             [*filter(None, [mirrors.doubt])],
         )
         gaps += [f"{it.name or it.url}: {why}" for it, why in mirrors.unasked.items()]

@@ -28,6 +28,7 @@ from keelmirror.wire.queries import (
     MAX_REPLY,
     PRESENT,
     QUERY_SECONDS,
+    STILL_PRESENT,
     UpstreamQuery,
     UpstreamReply,
 )
@@ -73,7 +74,7 @@ class QueryServer:
             with suppress(UsageError):  # a lockfile's local package may have any name
                 subjects += [it for it in [parse_target(text)] if it.ecosystem in wanted]
         by_digest = ecosystem(query.ecosystem).by_digest
-        if query.kind == PRESENT:
+        if query.kind in (PRESENT, STILL_PRESENT):
             packages = partial(replaceable, self._reconciler, self._registries)
             compare = self._images.replaceable if by_digest else packages
             return await self._comparisons.answer(subjects, compare)

@@ -9,15 +9,16 @@ import msgspec
 
 from keelmirror.ecosystems.targets import Target
 from keelmirror.ecosystems.upstream import Remote
+from keelmirror.intake.activity import Activity
 from keelmirror.intake.addressed import AddressedRegistry
 from keelmirror.intake.examining import WrongBytes
 from keelmirror.intake.reconcile import Reconciler
 from keelmirror.intake.registry import Registry, Unsent
 from keelmirror.intake.upstreams import Registries
-from keelmirror.intake.web import Absent
+from keelmirror.intake.web import Absent, Blocked, Trouble
 from keelmirror.node.lanes import each
 from keelmirror.verify.leaves import Entry
-from keelmirror.wire.queries import MAX_PRESENT, STILL_COMPARING
+from keelmirror.wire.queries import MAX_PRESENT, STALLED, STILL_COMPARING
 
 SMALL_BYTES = 16 << 20  # a file up to this size is downloaded even if upstream states its hash
 FILES_AT_ONCE = 4
@@ -31,13 +32,13 @@ class Comparisons:
     """They may outlast a query. Each result is given once, so that nobody gets an old one."""
 
     def __init__(self) -> None:
-        self._tasks: dict[Hashable, asyncio.Future[list[Target]]] = {}
+        self._tasks: dict[Hashable, tuple[asyncio.Future[list[Target]], Activity]] = {}
 
     async def answer(self, subjects: list[Target], compare: Comparing) -> bytes:
         key = tuple(subjects := subjects[:MAX_PRESENT])
 
         def forget(task: asyncio.Future[list[Target]]) -> None:
-            if self._tasks.get(key) is task:
+            if key in self._tasks and self._tasks[key][0] is task:
                 del self._tasks[key]
 
         def ended(task: asyncio.Future[list[Target]]) -> None:
@@ -45,11 +46,16 @@ class Comparisons:
                 task.exception()  # its asker may have left
             task.get_loop().call_later(UNCLAIMED_SECONDS, forget, task)
 
-        if not (task := self._tasks.get(key)):
-            task = self._tasks[key] = asyncio.ensure_future(compare(subjects))
-            task.add_done_callback(ended)
+        if key not in self._tasks:
+            work = (activity := Activity()).run(lambda: compare(subjects))
+            self._tasks[key] = asyncio.ensure_future(work), activity
+            self._tasks[key][0].add_done_callback(ended)
+        task, activity = self._tasks[key]
+        mark = activity.mark
         await asyncio.wait([task], timeout=WAIT_SECONDS)
         if not task.done():
+            if activity.mark == mark:
+                raise Trouble(STALLED)
             return STILL_COMPARING
         forget(task)
         return msgspec.json.encode([*map(str, task.result())])
@@ -101,7 +107,7 @@ async def _offered(registry: Registry, files: list[Entry]) -> list[Remote]:
 async def _is_same(registry: Registry, remote: Remote | None, entry: Entry) -> bool:
     if not remote or remote.contradicts(entry) or remote.size not in (0, entry.size):
         return False
-    with suppress(Unsent, WrongBytes):
+    with suppress(Unsent, WrongBytes, Blocked):
         is_stated = entry.size > SMALL_BYTES and remote.is_comparable(entry)
         if is_stated and await registry.size_of(remote) == entry.size:
             return True

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from keelmirror.authority.rules.auditing import MAX_DETAIL
-from keelmirror.authority.rules.policy import rank
+from keelmirror.authority.rules.policy import WAIVERS_ENDED, rank
 from keelmirror.authority.rules.unshared import NEVER
 from keelmirror.catalog.view import View
 from keelmirror.ecosystems.targets import parse_target
@@ -200,32 +200,29 @@ def _stated(detail: str) -> Items:
     return _rules(msgspec.json.decode(detail.partition(": ")[2] or "{}", type=Policy))
 
 
-def waivers_ended(view: View) -> dict[bytes, int]:
-    """By a project's, release's or file's prefix: the last version that ended a waiver there."""
-    found: dict[bytes, int] = {}
+Ended = dict[bytes | str, int]
+
+
+def waivers_ended(view: View) -> Ended:
+    """The last version in which a person has ended a waiver, by its name. For what 0.6.0 has only
+    logged, by the prefix of a project, a release or a file.
+    """
+    found: Ended = {name: int(it) for name, it in view.settings(WAIVERS_ENDED).items()}
     for event in (it for _, line in view.acts("waive") for it in view.at(line)):
-        if isinstance(event, AuditEvent) and event.detail.startswith("ended"):
+        assert isinstance(event, AuditEvent)
+        if event.detail.startswith("ended") and event.detail != "ended: its time is up":
             for key in _keys_of(event):
                 for length in (PROJECT_BYTES, RELEASE_BYTES, KEY_BYTES):
                     found.setdefault(key[:length], event.version)
     return found
 
 
-class WaiverHistory(NamedTuple):
-    value: bytes
-    ended: dict[bytes, int]  # as `waivers_ended` gives it
-    first: float  # the version of its first line that the other lacks
-
-
-def waiver(ours: WaiverHistory, theirs: WaiverHistory, contested: list[str]) -> bytes:
+def waiver(name: str, values: tuple[bytes, bytes], ended: tuple[Ended, Ended]) -> bytes:
     """A restore's versions are above all earlier ones, so versions order both histories' writes."""
-    given = [(decode(it.value, Waiver), it) for it in (ours, theirs) if it.value]
-    last, giver = max(given, key=lambda it: (it[0].version, -it[0].until))
+    given = [(decode(it, Waiver), it) for it in values if it]
+    last, value = max(given, key=lambda it: (it[0].version, -it[0].until))
     if len(given) == 2:
-        return giver.value
-    ended = (theirs if giver is ours else ours).ended.get(parse_target(last.target).prefix)
-    if last.version + 1 >= giver.first:  # so the other has not seen it
-        if ended and ended <= last.version:
-            return giver.value
-        contested += [] if ended else [f"the waiver of {last.target}"]
-    return b""
+        return value
+    ends = ended[values.index(b"")]
+    end = max(ends.get(name, 0), ends.get(parse_target(last.target).prefix, 0))
+    return value if end <= last.version else b""

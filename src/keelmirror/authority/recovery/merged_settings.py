@@ -6,14 +6,14 @@ from typing import NamedTuple
 import msgspec
 
 from keelmirror.authority.recovery import merged_rights
-from keelmirror.authority.recovery.merged_rights import UNKNOWN, Trail, WaiverHistory
+from keelmirror.authority.recovery.merged_rights import UNKNOWN, Trail
 from keelmirror.authority.recovery.merged_values import Histories
 from keelmirror.authority.replication.former import MERGED
 from keelmirror.authority.rules.copies import UNPACKED
 from keelmirror.authority.rules.deferral import CLOSING
 from keelmirror.authority.rules.deleting import PROPOSED, UNFREED
 from keelmirror.authority.rules.marking import DEFERRALS, SWEEPS
-from keelmirror.authority.rules.policy import FLAWS, WAIVERS, Flaw
+from keelmirror.authority.rules.policy import FLAWS, WAIVERS, WAIVERS_ENDED, Flaw
 from keelmirror.authority.rules.progress import PROGRESS_SETTINGS
 from keelmirror.authority.rules.reservations import RESERVED
 from keelmirror.authority.rules.second_person import DELETED_ALONE, PROPOSERS, REVOKED_ALONE
@@ -130,9 +130,7 @@ def _policy(it: Rivals, ours: bytes) -> bytes:
 
 @_contested
 def _waiver(it: Rivals, ours: bytes) -> bytes:
-    sides = zip((ours, it.theirs), it.histories.waivers_ended, it.histories[:2], strict=True)
-    our, their = (WaiverHistory(value, ended, did.first) for value, ended, did in sides)
-    return merged_rights.waiver(our, their, it.histories.contested)
+    return merged_rights.waiver(it.name, (ours, it.theirs), it.histories.waivers_ended)
 
 
 _STRICTNESS: dict[str, Callable[[int | None], float]] = {
@@ -164,6 +162,7 @@ RULES: dict[str, Rule] = {
     LOGIN_SETTINGS: _logins,
     APPLIED_SETTING[0]: _policy,
     WAIVERS: _waiver,
+    WAIVERS_ENDED: _higher,
     ALL_VERSIONS: _higher,
     TUF_SETTINGS: _ours,
     PROPOSERS: _proposers,

@@ -5,6 +5,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from keelmirror.authority.recovery.merged_rights import Ended
 from keelmirror.authority.rules.latest import ImpliedLatest
 from keelmirror.authority.rules.overlay import Overlay
 from keelmirror.authority.rules.unshared import NEVER, Unshared
@@ -22,7 +23,7 @@ class Histories(NamedTuple):
     theirs: Unshared
     overruled: list[str]  # gains each change that gives way to a later one
     contested: list[str]  # and each setting of which the stricter stands, since both changed it
-    waivers_ended: tuple[dict[bytes, int], dict[bytes, int]]  # see `merged_rights.waivers_ended`
+    waivers_ended: tuple[Ended, Ended]
 
     def later(self, what: str, ours: tuple[int, T], theirs: tuple[int, T]) -> T:
         """Each is a time and a value. A tie ends the same whichever history is ours."""

@@ -49,6 +49,7 @@ from keelmirror.wire.writes import Assess
 FLAWS = "flaws:"  # with a project's hash, a group of settings: a Flaw for each advisory
 WAIVERS = "waivers"  # settings, by `waiver_name`: a Waiver, or nothing once it has ended
 NOT_READ = f"{LICENSE}: its licence cannot be read yet"
+WAIVERS_ENDED = "waivers-ended"  # by the same names: the version in which a person last ended it
 _SEVERITIES = get_args(Severity)
 
 

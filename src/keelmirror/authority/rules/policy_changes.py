@@ -138,6 +138,9 @@ def _waive(plan: Overlay, step: WaiveStep) -> None:
         old = plan.setting(rules.WAIVERS, name := rules.waiver_name(each, each.prefix))
         if expired and old and decode(old, Waiver).until > plan.now:
             continue  # it has been renewed meanwhile
+        if not (op.seconds or expired):  # also for one that only a node which is away knows
+            plan.put_setting(rules.WAIVERS_ENDED, name, b"%d" % plan.version)
+            plan.put_setting(rules.WAIVERS, name, b"")
         if op.seconds or old:
             # An objection that shares its version was not known to whoever gave it.
             waiver = Waiver(str(each), op.reason, step.until(plan.now), plan.version - 1, plan.now)

@@ -13,10 +13,11 @@ from keelmirror.wire.http import Caller
 from keelmirror.wire.queries import (
     MAX_ENCODED,
     MAX_PRESENT,
-    PRESENT,
     QUERY,
     QUERY_SECONDS,
+    STALLED,
     STILL_COMPARING,
+    STILL_PRESENT,
     UpstreamQuery,
     UpstreamReply,
 )
@@ -33,7 +34,7 @@ async def are_upstream(
         return dict.fromkeys(files, False)
     for at in range(0, len(files), MAX_PRESENT):
         names = {it: str(Target.of(it)) for it in files[at : at + MAX_PRESENT]}
-        query = UpstreamQuery(files[0].ecosystem, PRESENT, [*names.values()])
+        query = UpstreamQuery(files[0].ecosystem, STILL_PRESENT, [*names.values()])
         for intake in intakes:
             if (reply := await _ask(caller, intake.url, query)).body:
                 present = msgspec.json.decode(reply.body, type=set[str])
@@ -46,7 +47,7 @@ async def are_upstream(
 async def _ask(caller: Caller, url: str, query: UpstreamQuery) -> UpstreamReply:
     reply = UpstreamReply(STILL_COMPARING)
     try:
-        while reply.body == STILL_COMPARING:
+        while reply.body == STILL_COMPARING or reply.trouble == STALLED:
             reply = await caller.call(
                 url, QUERY, query, UpstreamReply, patience=QUERY_SECONDS + 1, limit=MAX_ENCODED
             )
