@@ -141,12 +141,14 @@ class Folders:
 
     def forget_answers(self, *, may_recur: bool = False) -> None:
         """Stops may follow each other faster than a large tree is cleared. So it is not asked about
-        again before its single packages have taken ten times as long.
+        again before its single packages have taken a while.
         """
         self._crates = AllowedCrates()  # first, since `clears_crate` takes it last
         areas = [*self._areas.items()] if may_recur else []
         slow = {at: it for at, it in areas if it.is_fit and (it.is_slow or it.asking.locked())}
         self._answers, self._looked_around, self._cleared, self._areas = {}, {}, {}, slow
+        for area in slow.values():
+            area.spent = -_SLOW
 
     def forget_listing(self, folder: str) -> None:
         self._listed.pop(folder, None)
@@ -273,7 +275,9 @@ class Folders:
             cleared = ask(question | {"package": package, "may read": may_read})["cleared"]
             area.is_fit, area.is_new = bool(cleared), False
             area.is_slow = (taken := time.monotonic() - began) > _SLOW
-            area.spent = -10 * taken if may_read or (area.is_slow and cleared) else area.spent
+            area.spent = -10 * taken if may_read else area.spent
+            if kept is not self._cleared:  # it came too late, and the next will be quicker
+                area.spent = -_SLOW
             if cleared:
                 kept.update(stamps := cleared["stamps"])
                 table.vouch(epoch, struct.pack(f"{len(stamps)}Q", *stamps.values()))
