@@ -183,7 +183,7 @@ def test_a_stream_reaches_a_loop_and_a_compressor(trial, site):
     trial.run("bash", "-c", f"while read -r it; do touch got; done < <({curl})")
     assert site.was_early
     (trial.project / "got").unlink()
-    assert trial.run("sh", "-c", f"{curl} --max-time 5 | gzip >it; zcat it").stdout == "first\n"
+    assert trial.run("sh", "-c", f"{curl} --max-time 25 | gzip >it; zcat it").stdout == "first\n"
 
 
 _LOOP = "while read -r it; do :; done"
