@@ -66,8 +66,10 @@ def test_a_new_leader_among_old_replicas_loses_nothing(make_old, previous):
         site.old.up()
         healthy(new, behind)
         valve.holds = "all"
+        new.pause(behind)  # or after 3 s it would get the write through the other follower
         site.old.revoke("pkg:pypi/plain@1.0")
         new.kill(first)
+        new.resume(behind)
         eventually(lambda: leader(new, [early, behind]) == early, 120, "the new replica leads")
         new.revoke("pkg:pypi/large@1.0", "--timeout=120")  # which needs the old one
         assert site.format(early) == PREVIOUS_FORMAT
