@@ -21,7 +21,7 @@ A part that does not fit is undone, and its writer is told. The leader's own wor
 Deleting and freeing go on in smaller parts, since they make room.
 
 At first every write got smaller parts, and each could take half of what was left. A revocation of 4,500 digests then crept on for minutes, used up everything, and made two leaders' commits fail.
-Now parts leave 1 MiB of the catalog's room and 256 KiB of the log's. Only a write that ends in one entry may take half of that.
+Now parts leave 1 MiB of the catalog's room and 256 KiB of the log's. Only a write that ends in one entry may take three quarters of what is left. A young cluster then still rejected 1,100 digests that had always fitted, so a file now sets at least 4 MiB aside, and not 2.
 
 ## What an entry needs
 
@@ -35,7 +35,7 @@ One run, on a compact catalog of 400,000 files and 100,000 tombstones (151 MB). 
 | 4,000 | 409 kB | 44 MiB | 99 MiB |
 | 15,000 tombstones | 1.1 MB | 45 MiB | 104 MiB |
 
-The first estimate, 32 KiB for each leaf, was too low for small writes. It is now 256 KiB and 40 KiB for each leaf, up to the catalog's size or 256 MiB, plus eight times the delta.
+The first estimate, 32 KiB for each leaf, was too low for small writes. It is now 256 KiB and 40 KiB for each leaf, up to the catalog's size or 256 MiB, plus eight times the delta. An empty catalog grew by 6.3 times a delta of tombstones, and 3.6 times one of files.
 
 We had looked only at the catalog. The log runs out first: it keeps up to 64 MB of entries, and had 768 KiB of free pages. Those now grow with the log, up to 4 MiB.
 

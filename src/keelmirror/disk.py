@@ -12,7 +12,7 @@ from pathlib import Path
 
 from keelmirror.errors import Damaged, KeelError
 
-MIN_ROOM, MAX_ROOM = 2 << 20, 32 << 20  # between them, as much as the file has already
+MIN_ROOM, MAX_ROOM = 4 << 20, 32 << 20  # between them, as much as the file has already
 _KEEP_SIZE = 1
 _GET_FLAGS, _SET_FLAGS, _NO_COPY_ON_WRITE = 0x80086601, 0x40086602, 0x800000  # of linux/fs.h
 _POLL_SECONDS = 0.01

@@ -20,7 +20,7 @@ async def test_a_starting_mirror_asks_again_for_an_index_that_no_beat_reaches():
 
     catalog.beat, catalog.briefly = SimpleNamespace(says=statement(8)), briefly
     stamps = Mock(read=Mock(side_effect=[SimpleNamespace(index=it, time=1) for it in indexes]))
-    await Mirror._catch_up(Mock(_catalog_writer=catalog, _stamps=stamps, time=AsyncMock()))
+    await Mirror._reach_saved(Mock(_catalog_writer=catalog, _stamps=stamps, time=AsyncMock()))
     assert awaited == indexes
 
 

@@ -10,9 +10,9 @@ import os
 from keelmirror.authority.replication import sequencer
 sequencer.ENTRY_FILES, take = 3, sequencer._take_part
 
-def halting(plan, job, logs=None):
+def halting(plan, job, *rest):
     if not (job.reservation and job.taken and os.path.exists({!r})):
-        take(plan, job, logs)
+        take(plan, job, *rest)
 
 sequencer._take_part = halting
 """

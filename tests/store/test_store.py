@@ -165,7 +165,12 @@ def test_another_algorithm_is_added_to_a_package_that_stays_in_place(store):
     digest = unpack(store, packed(FILES), algorithms=["sha512"]).digest
     package = store.find([digest])[digest]
     assert package.hashes.keys() == {"sha1", "sha512"}
-    assert os.stat(package.path("index.js")) == before
+    after = os.stat(package.path("index.js"))  # but for the time of access, which reading moves
+    assert (after[:7], after.st_mtime_ns, after.st_ctime_ns) == (
+        before[:7],
+        before.st_mtime_ns,
+        before.st_ctime_ns,
+    )
 
 
 @pytest.mark.usefixtures("store")

@@ -48,12 +48,12 @@ class Headroom(NamedTuple):
     rewritable: int
 
     def fits(self, changes: int, size: int, *, is_whole: bool = False) -> bool:
-        """A delta of so many leaves and bytes. A whole write may take half of what is left of the
+        """A delta of so many leaves and bytes. A whole write may take most of what is left of the
         floor, which the parts of a larger one would use up.
         """
         catalog, log = self.catalog - CATALOG_FLOOR, self.log - LOG_FLOOR
         if is_whole:
-            catalog, log = max(catalog, self.catalog // 2), max(log, self.log // 2)
+            catalog, log = max(catalog, self.catalog * 3 // 4), max(log, self.log * 3 // 4)
         return _cost(changes, size, self.rewritable) <= catalog and size <= log
 
     @property
