@@ -6,3 +6,4 @@
 - **Fix:** It runs `pdm install --check --frozen-lockfile`, and `pipenv install --deploy`. Pipenv's option is from its manual, and was not run.
 - **Test:** tests/install/test_other_lockfiles.py::test_an_outdated_lockfile_of_pdms_is_refused
 - **Cost:** None.
+- **Status:** Only narrowed. [Still open](../open/install-pdm-passes-outdated-lockfile.md): for a revoked package PDM exits 1, or 0 if that is already installed.
