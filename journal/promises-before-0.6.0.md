@@ -68,7 +68,7 @@ A refusal must name a cause that may hold, and leave the tree as it was. Thirtee
 | 10b47e77 | 7454 | 164 | 1,994 | 2 |
 | 10b47e77 | 7455 | 149 | 2,048 | 1 |
 
-- **`keel delete` gives up after 10 s if no replica answers,** whatever its `--timeout`, with exit 1. It changes nothing. `keel prune` shares that code, in `incident/deleting.py`. This caused the four other flags. It is [a known issue](../README.md#known-issues), `delete-gives-up-before-its-timeout`.
+- **`keel delete` gives up after 10 s if no replica answers,** whatever its `--timeout`, with exit 1. It changes nothing. `keel prune` shares that code, in `incident/deleting.py`. This caused the four other flags. It has been [fixed since](bugs/delete-ignores-timeout.md).
 - **The judge's mistake.** In the outage, it took a deleted package's "stale" for a wrong cause if another package of the same install was stopped. Absence cannot be shown then, and the lowest exit code wins.
 - **Slow answers.** Outside the outages, five requests of the first three runs took 5 to 12 s. Three met a pause of a mirror and a replica as they ran, and two began before their fault. Fetches that I started after a mirror's pause took at most 2.3 s. The cause is not traced. The last two runs had four crowded cores, and 22 requests of 5 to 14 s, some with no fault.
 

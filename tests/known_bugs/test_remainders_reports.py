@@ -1,0 +1,56 @@
+"""Open bugs of `keel who --installed`."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.install.test_build_hooks import it, running, upstream
+from tests.install.test_failures import WAITS
+from tests.installers.conftest import trial
+from tests.support.cluster import eventually
+from tests.support.known_bugs import expect_fixed
+from tests.support.nodes import Js
+from tests.support.packages import npm_tarball, wheel
+from tests.support.reports import answer
+
+__all__ = ["it", "running", "trial", "upstream"]
+
+
+def expect_to_be_named(cluster, target, machine):
+    found = answer(cluster, target)
+    known = [row["machine"] for row in found["installs"]] + found["unreported"] + found["unknown"]
+    expect_fixed(machine in known or not found["complete"], found)
+
+
+@pytest.mark.known_bug("who-misses-build-requirement-and-ungated-tool")
+def test_a_machine_that_has_built_with_a_cached_package_is_named(it):
+    it.publish(wheel(it.dist, it.name))
+    it.lock_project(requires=[it.name])
+    it.run("uv", "sync", env={"KEEL_MACHINE": "first"})  # so that its downloads leave no gap
+    for machine in ("first", "second"):
+        it.plain("rm", "-rf", it.venv)
+        it.keel("install", env={"KEEL_MACHINE": machine})
+        assert f"{it.name}-1.0" in it.had("app")
+    it.keel("agent", "--stop")
+    expect_to_be_named(it.cluster, f"pkg:pypi/{it.name}", "second")
+
+
+@pytest.mark.known_bug("who-misses-script-run-before-revocation")
+def test_a_machine_whose_install_has_run_a_script_before_the_stop_is_named(trial):
+    js, name = Js(trial, "npm"), trial.name
+    script = {"scripts": {"postinstall": f'cd "$INIT_CWD"; {WAITS}'}}
+    trial.publish(npm_tarball(trial.dist, name, fields=script))
+    js.manifest({name: "1.0.0"}, allowScripts={name: True})
+    (go := trial.project / "go").touch()
+    trial.run("npm", "install")
+    trial.plain("rm", "-r", "go", "started", "node_modules")
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(trial.run, "npm", "ci", env={"KEEL_MACHINE": "victim"}, code=None)
+        try:
+            eventually((trial.project / "started").exists, 240)
+            trial.cluster.revoke(target := f"pkg:npm/{name}@1.0.0", "--wait")
+        finally:
+            go.touch()
+        job.result()
+    trial.keel("agent", "--stop")
+    expect_to_be_named(trial.cluster, target, "victim")
