@@ -275,3 +275,38 @@ def test_what_a_wheel_vendors_needs_no_origin_of_its_own(trial, installer, optio
     files["WHEEL"] = "Wheel-Version: 1.0\nTag: py3-none-any\n"
     py.bad_wheel(files={f"{info}/{name}": text for name, text in files.items()})
     trial.run(*py.install, *options, py.name)
+
+
+BACKEND = """import shutil
+def build_wheel(folder, *_, **__):
+    shutil.copy("made", f"{folder}/NAME")
+    return "NAME"
+"""
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+@pytest.mark.parametrize("has_hashes", [True, False])
+def test_a_wheel_that_was_just_built_installs_by_its_name(trial, installer, has_hashes):
+    py, archive = Python(trial, installer), wheel(trial.dist, trial.name, "1.0.0")
+    system = '[build-system]\nrequires = []\nbuild-backend = "be"\nbackend-path = ["."]\n'
+    py.write("lib/pyproject.toml", f'{system}[project]\nname = "{py.name}"\nversion = "1.0.0"\n')
+    py.write("lib/be.py", BACKEND.replace("NAME", archive.name))
+    with zipfile.ZipFile(archive) as old, zipfile.ZipFile(trial.project / "lib/made", "w") as new:
+        bare = "".join(f"{it},,\n" for it in old.namelist())
+        for name in old.namelist():
+            is_bare = name.endswith("/RECORD") and not has_hashes
+            new.writestr(name, bare if is_bare else old.read(name))
+    build = f"{BIN}/uv build --wheel -p {py.python} -o w lib"
+    install = " ".join(map(str, (*py.install, "--no-index", "-f", "w", py.name)))
+    trial.run("sh", "-ec", f"{build}; {install}")
+    assert py.has()
+    py.reset()
+    trial.cluster.revoke(f"sha256:{sha256(trial.project / 'w' / archive.name)}")
+    trial.run("sh", "-ec", install, code=3)
+    assert not py.has()
+
+
+def test_a_description_that_a_program_writes_without_a_record_is_no_install(trial):
+    info = "lib/site-packages/fake-1.0.dist-info"
+    metadata = f"printf 'Name: fake\\nVersion: 1.0\\n' > {info}/METADATA"
+    trial.run("sh", "-ec", f"mkdir -p {info}; {metadata}; echo pip > {info}/INSTALLER")

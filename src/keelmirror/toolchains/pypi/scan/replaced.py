@@ -31,7 +31,7 @@ def replaced_among(site: Path, names: Iterable[str]) -> set[str]:
     for infos in (it for it in projects.values() if it[1:]):
         lists = {it: _files_of(it) for it in infos}
         paths = {path for it in lists.values() for path in it}
-        present = {path: it for path in paths if (it := _hash_of(site / path))}
+        present = {path: it for path in paths if (it := hash_of(site / path))}
         intact = {info: _intact(files, present) for info, files in lists.items()}
         left = {info: files.keys() & present for info, files in lists.items()}
         for old, new in permutations(filter(lists.get, infos), 2):
@@ -53,10 +53,14 @@ def _intact(files: dict[str, str], present: dict[str, str]) -> set[str]:
     return compiled | {path for path, it in files.items() if it == present.get(path)}
 
 
-def _hash_of(path: Path) -> str:
+def as_recorded(digest: bytes) -> str:
+    return "sha256=" + urlsafe_b64encode(digest).decode().rstrip("=")
+
+
+def hash_of(path: Path) -> str:
     """Empty if it is absent."""
     try:
-        return "sha256=" + urlsafe_b64encode(digest_of(path)).decode().rstrip("=")
+        return as_recorded(digest_of(path))
     except (FileNotFoundError, NotADirectoryError):
         return ""
     except READ_ERRORS:

@@ -10,6 +10,7 @@ import time
 import zipfile
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,11 +20,12 @@ from keelmirror.ecosystems.pins import READ_ERRORS, Pin, digest_of, read_bytes
 from keelmirror.ecosystems.pypi.filenames import file_target, release_of
 from keelmirror.ecosystems.targets import Target
 from keelmirror.toolchains.pypi.scan import holdings
-from keelmirror.toolchains.pypi.scan.replaced import recorded
+from keelmirror.toolchains.pypi.scan.replaced import as_recorded, hash_of, recorded
 from keelmirror.toolchains.records import fingerprint, load_record, save_record
 
 _PROJECTS_KEPT, _WHEELS_KEPT = 5000, 8
 _MARK, _BUILT = "keel_sha256", "keel_build"  # as `holdings` reads them
+_APART = re.compile(r"\.data/|__pycache__/")  # what an installer moves or writes anew
 _PIPS_BUILD = re.compile(r"/wheels(/[0-9a-f]{2}){3}/[0-9a-f]{50}/[^/]+$")
 
 
@@ -48,10 +50,24 @@ def remember(memory: Path, wheel: Path, is_new: bool = False) -> None:
         with archive.open(f"{info}/RECORD") as record:
             rows = csv.reader(record.read(MAX_METADATA).decode().splitlines())
         hashes = frozenset(it[1] for it in rows if it[1:] and ".data/scripts/" not in it[0]) - {""}
+        hashes = hashes or _hashes_in(archive, info)
         if hashes and (path := _path(memory, info)):
             new = _Wheel(b"" if is_built else digest_of(wheel), hashes, time.time_ns())
             others = [it for it in load_record(path, list[_Wheel]) or () if it.digest != new.digest]
             save_record(path, [new, *others][:_WHEELS_KEPT], _PROJECTS_KEPT)
+
+
+def _hashes_in(archive: zipfile.ZipFile, info: str) -> frozenset[str]:
+    """For a wheel whose RECORD states none, which installers take all the same."""
+    hashes = set[str]()
+    for name in archive.namelist():
+        if not (name.endswith("/") or name.startswith(f"{info}/RECORD") or _APART.search(name)):
+            digest = sha256()
+            with archive.open(name) as member:
+                while block := member.read(1 << 20):
+                    digest.update(block)
+            hashes.add(as_recorded(digest.digest()))
+    return frozenset(hashes)
 
 
 def _origin(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> _Wheel | None:
@@ -61,7 +77,8 @@ def _origin(memory: Path, info: Path, opened_since: Callable[[Target], int]) -> 
         return None
     if not (wheels := load_record(path, list[_Wheel])):
         return None
-    hashes, since = {digest for _, digest in recorded(info)}, opened_since(pins[0].release)
+    rows, since = recorded(info), opened_since(pins[0].release)
+    hashes = {it or hash_of(info.parent / at) for at, it in rows if it or "__pycache__/" not in at}
     return next((it for it in wheels if it.opened >= since and it.hashes <= hashes), None)
 
 
