@@ -1,7 +1,8 @@
 # run-isolate-replaces-users-files
 
-- **Found by:** an independent tester
-- **How it showed:** After an isolated command, a log in `~/.cache` had only that command's line, and a Git branch only its commit.
-- **Cause:** The command's files are merged over the user's, which it could not see.
-- **Fix:** None yet. It is [open](../open/run-isolate-replaces-users-files.md).
-- **Test:** tests/known_bugs/test_remainders_run.py::test_an_isolated_command_that_appends_to_a_hidden_file_leaves_its_lines, which is expected to fail
+- **Found by:** an independent tester, as a regression from the fix of [run-isolate-loses-writes](run-isolate-loses-writes.md)
+- **How it showed:** An isolated command made a git repository below `~/.cache`, where the user had one. Afterwards the user's branch named the command's commit. Files behind a link in `~/.cache` were replaced too.
+- **Cause:** The two sides were merged file by file, through links, and the new file won.
+- **Fix:** The user's side wins. A top-level folder is moved up only if none of its files conflicts, and never through a link. Otherwise all of it stays in `keel-isolated-*`, and keel says so.
+- **Test:** tests/installers/test_as_without_keel.py::test_isolation_loses_nothing_that_is_written_into_a_hidden_cache
+- **Cost:** A tool whose cache conflicts leaves a whole copy of it after each isolated command, until the user deletes that.

@@ -193,18 +193,22 @@ def test_isolation_keeps_the_environments_in_a_named_cache(trial, name, place):
 @pytest.mark.mounts
 @pytest.mark.parametrize("end", ["exit 7", "kill -KILL $PPID $$"])
 def test_isolation_loses_nothing_that_is_written_into_a_hidden_cache(trial, end):
-    for name in ("tool/untouched", "tool/replaced", "tool/same"):
+    old = "tool/untouched", "tool/same", "repo/deep/head"
+    for name in (*old, "../outside/log"):
         (path := trial.user / ".cache" / name).parent.mkdir(parents=True, exist_ok=True)
         path.write_text("old\n")
-    writes = "echo new > tool/replaced; echo old > tool/same; echo new > fresh/made"
-    script = f"cd ~/.cache; test ! -e tool; mkdir tool fresh; {writes}; {end}"
+    (trial.user / ".cache/linked").symlink_to("../outside")
+    merged, apart = ("tool/added", "fresh/made"), ("repo/deep/head", "repo/object", "linked/more")
+    writes = f"echo old > tool/same; echo new | tee {' '.join((*merged, *apart))}"
+    script = f"cd ~/.cache; test ! -e tool; mkdir -p tool fresh repo/deep linked; {writes}; {end}"
     result = trial.keel("run", "--isolate", "--", "sh", "-ec", script, code=None)
     (kept,) = (trial.user / ".cache").glob("keel-isolated-*")
     files = {str(it.relative_to(kept.parent)): it for it in kept.parent.rglob("*") if it.is_file()}
     assert {name: it.read_text().strip() for name, it in files.items()} == {
-        **dict.fromkeys(("tool/untouched", "tool/same", f"{kept.name}/tool/replaced"), "old"),
-        **dict.fromkeys(("tool/replaced", "fresh/made"), "new"),
+        **dict.fromkeys(old, "old"),
+        **dict.fromkeys((*merged, *(f"{kept.name}/{it}" for it in apart)), "new"),
     }
+    assert [it.name for it in (trial.user / "outside").iterdir()] == ["log"]
     assert str(kept) in result.stderr
 
 

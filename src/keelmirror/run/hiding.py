@@ -1,14 +1,17 @@
 """Hiding the user's caches from a command under `--isolate`, without losing what it writes there.
 
 It sees an empty folder of its own in each one's place, which lies inside the real one. What that
-holds at its end is moved up, by a process that has stayed outside its namespaces.
+holds at its end is moved up, by a process that has stayed outside its namespaces. Where
+that would replace a file, the command's whole top-level folder stays apart.
 """
 
 import ctypes
 import filecmp
 import os
+import shutil
 import signal
 import socket
+import stat
 import sys
 import tempfile
 from contextlib import suppress
@@ -70,25 +73,50 @@ def _await_end(line: socket.socket) -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
     os.setsid()
     for own in map(os.fsdecode, line.makefile("rb").read().split(b"\0")[:-1]):
-        _move_up(own, os.path.dirname(own))
+        real = os.path.dirname(own)
+        with suppress(OSError):
+            for name in os.listdir(own):  # each is one tool's, whose files belong together
+                with suppress(OSError):
+                    if not _conflicts(f"{own}/{name}", f"{real}/{name}"):
+                        _move_up(f"{own}/{name}", f"{real}/{name}")
+            os.rmdir(own)
         if os.path.exists(own):
-            print(f"keel: the files that the command has replaced are in {own}", file=sys.stderr)
+            said = f"keel: the command's files that conflict with yours in {real} are in {own}"
+            print(said, file=sys.stderr)
 
 
-def _move_up(own: str, real: str) -> None:
-    """The command could not see a file that it replaces, so that takes the new one's place."""
-    with suppress(OSError):
-        for name in os.listdir(own):
-            new, old = f"{own}/{name}", f"{real}/{name}"
+def _is_folder(path: str) -> bool:
+    return stat.S_ISDIR(os.lstat(path).st_mode)
+
+
+def _conflicts(new: str, old: str) -> bool:
+    """Whether moving it up would replace something, or lead through a link."""
+    if not os.path.lexists(old):
+        return False
+    if _is_folder(new):
+        if _is_folder(old):
+            return any(_conflicts(f"{new}/{it}", f"{old}/{it}") for it in os.listdir(new))
+        return not _is_bare(new)
+    if os.path.islink(new) or os.path.islink(old):
+        return not (os.path.islink(new) and os.path.islink(old)) or (
+            os.readlink(new) != os.readlink(old)
+        )
+    return not filecmp.cmp(new, old, shallow=False)
+
+
+def _is_bare(path: str) -> bool:
+    """It holds only folders, such as the mount points of those that were spared."""
+    return _is_folder(path) and all(_is_bare(f"{path}/{it}") for it in os.listdir(path))
+
+
+def _move_up(new: str, old: str) -> None:
+    """Another command may have come since, so each file is compared again."""
+    if not os.path.lexists(old):
+        os.rename(new, old)
+    elif _is_folder(new) and _is_folder(old):
+        for name in os.listdir(new):
             with suppress(OSError):
-                if not os.path.lexists(old):
-                    os.rename(new, old)
-                elif os.path.isdir(old) and os.path.isdir(new) and not os.path.islink(new):
-                    _move_up(new, old)
-                elif filecmp.cmp(new, old, shallow=False):
-                    os.unlink(new)
-                else:
-                    os.rename(old, aside := tempfile.mktemp(dir=own))
-                    os.rename(new, old)
-                    os.rename(aside, new)
-        os.rmdir(own)
+                _move_up(f"{new}/{name}", f"{old}/{name}")
+        os.rmdir(new)
+    elif not _conflicts(new, old):
+        shutil.rmtree(new) if _is_folder(new) else os.unlink(new)
