@@ -1,7 +1,8 @@
 # authority-large-revocation-rejected-with-ample-room
 
-- **Found by:** an independent tester
-- **How it showed:** With 1,094 MiB free, a revocation of 150,000 targets was rejected. 0.6.0 saved it in 195 MiB.
-- **Cause:** `Deferral.size` counts four leaves with the whole reason for every target, once any has an entry, and `_cost` takes eight times that.
-- **Fix:** None yet. It is [open](../open/authority-large-revocation-rejected-with-ample-room.md).
-- **Test:** tests/known_bugs/test_remainders_stops.py::test_a_long_list_is_revoked_if_the_disk_has_room_for_it, which is expected to fail
+- **Found by:** an independent tester of [the check for room](../room-for-an-entry.md)
+- **How it showed:** With 1 GiB free, 150,000 digests with a reason of 158 characters were rejected. 0.6.0 had saved them in 195 MiB.
+- **Cause:** The estimate counted four leaves for every target if one had a file, and each byte of the reason eight times.
+- **Fix:** It counts further leaves only for targets with files, and the reason half.
+- **Test:** tests/faults/test_full_replicas.py::test_150000_digests_with_any_reason_fit_into_what_uploads_leave
+- **Cost:** On disks with no byte free the estimate is still cautious: the tester's fifth list of 500 digests was rejected, where 0.6.0 saved 32 and then stopped.

@@ -1,7 +1,8 @@
 # authority-long-list-skips-the-check-for-room
 
-- **Found by:** an independent tester
-- **How it showed:** On full disks, a revocation of 7,800 files by name was saved in part. The replicas' logs filled, and installs exited 4.
-- **Cause:** For a list of 5,000 or more, the check for room counts only plain targets, and the other steps go unchecked.
-- **Fix:** None yet. It is [open](../open/authority-long-list-skips-the-check-for-room.md).
-- **Test:** tests/known_bugs/test_remainders_stops.py::test_a_long_list_on_a_full_disk_leaves_room_for_a_small_revocation, which is expected to fail
+- **Found by:** an independent tester of [the check for room](../room-for-an-entry.md)
+- **How it showed:** On full disks, a list of 7,800 files by name filled the replicas' logs, and all installs were refused.
+- **Cause:** For a list of 5,000 or more, only the plain targets were estimated, and no part was tried.
+- **Fix:** Parts with other targets are tried like any write's.
+- **Test:** tests/faults/test_full_replicas.py::test_the_other_targets_of_a_long_list_are_checked_too
+- **Cost:** None known.

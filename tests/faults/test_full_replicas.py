@@ -5,7 +5,14 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
+from keelmirror.authority.blobs.origin import RESERVE_BYTES
+from keelmirror.authority.replication.room import Headroom
+from keelmirror.authority.rules.deferral import Deferral
+from keelmirror.authority.rules.survey import PlainFile, PlainTarget
+from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import KeelError
+from keelmirror.verify.leaves import tombstone_key
+from keelmirror.wire.writes import MAX_REASON, Stop
 from tests.faults.test_disks import move_to
 from tests.support import authority
 from tests.support.cluster import eventually
@@ -46,6 +53,34 @@ def test_a_revocation_that_does_not_fit_is_rejected_and_beats_go_on(
             return authority.write(cluster, *large)
 
     eventually(is_saved)
+
+
+def test_the_other_targets_of_a_long_list_are_checked_too(make_cluster, small_disk):
+    """A file's name is not among the plain targets, whose size is known beforehand."""
+    cluster = make_cluster(authorities=3, mirrors=1, max_age=30)
+    disks = on_small_disks(cluster, small_disk)
+    files = [authority.upload(f"lib{number}", size=8) for number in range(5200)]
+    version = authority.publish(cluster, files).version
+    for name in cluster.names("authority"):
+        authority.healthy(cluster, name, version)
+    stops = [Stop("revoke", str(Target.of(it.entry)), "a long reason " * 30) for it in files[2:]]
+    with ExitStack() as stack:
+        for disk in disks:
+            stack.enter_context(disk.full())
+        with pytest.raises(KeelError, match="no room"):
+            authority.write(cluster, *stops)
+        cluster.revoke("pkg:pypi/lib0@1.0", "--timeout", "120")
+        cluster.keel("fetch", "pkg:pypi/lib1@1.0", "--to", "out")
+
+
+def test_150000_digests_with_any_reason_fit_into_what_uploads_leave():
+    deferral = Deferral([Stop("revoke", "", "x" * MAX_REASON)] * 150_000, 1)
+    digests = (number.to_bytes(32, "little") for number in range(150_000))
+    deferral.add(
+        PlainTarget(at, [PlainFile(tombstone_key(it), it, b"" if at else b"key")])
+        for at, it in enumerate(digests)
+    )
+    assert Headroom(RESERVE_BYTES, RESERVE_BYTES, 1 << 40).fits(*deferral.size())
 
 
 def test_files_leave_a_share_of_each_replicas_disk(make_cluster, small_disk):

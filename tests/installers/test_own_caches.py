@@ -172,11 +172,12 @@ def test_a_cached_wheel_that_no_lockfile_names_counts_as_its_download(trial, ins
         line = line.replace(" install ", f" install -f {trial.dist}/links.html ")
         url = re.search(r"http://[\d.:]+", line)[0]
         (trial.dist / "links.html").write_text(f'<a href="{url}/{py.name}/{archive.name}">it</a>')
-    result = trial.run("sh", "-c", line, code=5 if make is wheel else 3 * (installer == "pip"))
+    result = trial.run("sh", "-c", line, code=5 if make is wheel else int(installer == "pip"))
     if make is wheel:
         assert "the catalog allows no such file" in result.stderr and not py.has()
     else:  # a cache that has builds is not used at all
         assert py.version() == "0.1" if installer == "poetry" else not py.has()
+        assert installer == "poetry" or "it is not a file of the catalog" in result.stderr
     trial.publish(archive)
     trial.run("sh", "-c", line)
     assert py.version() == "1.0"

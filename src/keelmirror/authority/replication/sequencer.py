@@ -92,7 +92,9 @@ class WriteJob:
         """Whether the next entry may take a part of it, or show that there is no room."""
         if room is None or self.finished:
             return self.finished
-        if self.deferral and self.version and self.stepped:  # half a revocation helps nobody
+        if (
+            self.deferral and self.deferral.has_begun and self.stepped
+        ):  # half a revocation helps nobody
             return room.fits(*self.deferral.next_size())
         return self.may_be_rejected or room.files > 0
 
@@ -344,13 +346,14 @@ def _take_part(
         job.rest = plan.left_over()
     if job.deferral and (steps := job.deferral.overtaken(plan)):
         job.steps = [*job.steps, *steps]
-    if job.deferral and not (job.version or room.fits(*job.deferral.size())):
+    is_waiting = job.deferral and job.deferral.waiting and not job.deferral.has_begun
+    if job.deferral and is_waiting and not room.fits(*job.deferral.size()):
         job.problem = OpProblem(0, "rejected", NO_ROOM)
         return
     start, changed, leaves = job.taken, job.tally.changed, job.tally.leaves
     is_divided = not job.may_be_rejected or job.part_seconds < math.inf  # as deleting is
     full = plan.files + (max(room.files, 1) if is_divided and not room.is_ample else ENTRY_FILES)
-    is_tried = job.may_be_rejected and not (room.is_ample or job.deferral)
+    is_tried = job.may_be_rejected and not (room.is_ample or (job.deferral and job.stepped))
     deadline = time.monotonic() + job.part_seconds
     plan.begin(job.tally)
     log = AuditLog(plan, job.who)

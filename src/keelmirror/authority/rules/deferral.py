@@ -75,6 +75,7 @@ class Deferral:
         self._unlogged: list[tuple[str, bytes]] = []  # files that another write has marked for it
         self._name = ""  # of its setting
         self.finished = self.has_entries = False
+        self._with_entries = 0  # targets
 
     def add(self, targets: Iterable[PlainTarget]) -> None:
         """Of two that overlap, the second is left to the rules, and so overtakes the first."""
@@ -96,20 +97,29 @@ class Deferral:
                 self._without_entry.add(target.position)
             else:
                 self.has_entries = True
+                self._with_entries += 1
                 self._listed[key[0]].append((key[:2], target.position))
 
     def __contains__(self, position: int) -> bool:
         return position in self.waiting or position in self.done
 
+    @property
+    def has_begun(self) -> bool:
+        return bool(self._begun)
+
     def size(self) -> tuple[int, int]:
-        """About how many leaves are left to change, and the bytes of their deltas."""
-        leaves = len(self.waiting) * (4 if self.has_entries else 1)
-        return leaves, leaves * (ROW_BYTES + KEY_BYTES + len(self._ops[0].reason))
+        """About how many leaves are left to change, and the bytes of their deltas.
+
+        A reason counts half, since no index or node of the tree grows with it.
+        """
+        listed = min(self._with_entries, len(self.waiting))
+        leaves = len(self.waiting) + 2 * listed
+        return leaves, leaves * (ROW_BYTES + KEY_BYTES + len(self._ops[0].reason) // 2)
 
     def next_size(self) -> tuple[int, int]:
         """The same, for one part."""
         leaves, size = self.size()
-        return leaves, min(size, PART_BYTES * 3 // 2)
+        return leaves, min(2 * size, PART_BYTES * 3 // 2)
 
     def overtaken(self, plan: Overlay) -> list[Step]:
         """Call it before each part."""
