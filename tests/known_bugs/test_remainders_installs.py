@@ -1,5 +1,8 @@
 """Open bugs of undoing an install, and of `keel check`."""
 
+import os
+import sys
+
 import pytest
 
 from tests.install.test_build_hooks import it, running, upstream
@@ -54,3 +57,75 @@ def test_check_finds_a_revoked_pin_whatever_its_variable_is_called(it):
     check("SHELL", 3)
     said = check("IPYTHON", None)
     expect_fixed(said.returncode == 3, said.output)
+
+
+@pytest.mark.known_bug("install-undo-clears-build-of-revoked-backend")
+def test_a_build_with_a_stopped_input_stays_refused_after_an_install_is_undone(it):
+    it.publish(wheel(it.dist, it.name))
+    it.add_sdist(source := f"{it.name}source")
+    it.lock_project(requires=[it.name])
+    it.keel("install")
+    it.cluster.revoke(f"pkg:pypi/{it.name}@1.0", "--wait")
+    it.keel("agent", "--stop")
+    it.keel("install", "--ignore-scripts", code=3)
+    it.lock_project(source, requires=[it.name])
+    assert it.keel("install", code=None).returncode
+    it.lock_project(requires=[it.name])
+    said = it.keel("install", "--ignore-scripts", code=None)
+    expect_fixed(said.returncode or not (it.site / "app.had").exists(), said.output)
+
+
+@pytest.mark.known_bug("install-undo-forgets-what-it-puts-back")
+def test_an_environment_that_is_put_back_counts_as_before(it):
+    names = it.name, f"{it.name}other"
+    for name in names:
+        it.add_sdist(name)
+        it.publish(with_sdist(it, name, "2.0", fails=name == it.name))
+    for version, code in (("1.0", 0), ("2.0", 1)):
+        it.lock(*(f"{name}=={version}" for name in names))
+        it.keel("install", code=code)
+    it.lock(*(f"{name}==1.0" for name in names))
+    said = it.keel("install", "--ignore-scripts", code=None)
+    expect_fixed(not said.returncode, said.output)
+
+
+@pytest.mark.known_bug("install-failed-python-build-leaves-node-modules-unbuilt")
+def test_a_python_build_that_fails_leaves_node_modules_built(it):
+    for major in "12":
+        it.publish(with_sdist(it, it.name, f"{major}.0", fails=major == "2"))
+        with_script(it, f"touch node_modules/{it.name}/built", "", version=f"{major}.0.0")
+        it.lock(f"{it.name}=={major}.0")
+        said = it.keel("install", code=int(major == "2"))
+    expect_fixed((it.project / "node_modules" / it.name / "built").exists(), said.output)
+
+
+@pytest.mark.known_bug("install-fails-when-backend-runs-npm-ci")
+def test_a_backend_may_run_npm_ci_in_a_project_with_both_lockfiles(it):
+    with_script(it, "true", "")
+    it.lock_project()
+    it.write("hook.py", "import subprocess; subprocess.run(['npm', 'ci'], check=True)")
+    said = it.keel("install", code=None)
+    expect_fixed(not said.returncode, said.output)
+
+
+@pytest.mark.known_bug("install-hangs-under-flock-of-the-project")
+def test_an_install_ends_under_the_users_lock_of_its_folder(it):
+    it.lock_project()
+    install = *it.cluster.program, "install", "--timeout", 10
+    said = it.plain("flock", "--close", ".", "timeout", "--signal=KILL", 30, *install, code=None)
+    expect_fixed(not said.returncode, f"exit {said.returncode}: {said.output}")
+
+
+@pytest.mark.known_bug("install-refuses-own-pip-of-linked-python")
+def test_the_pip_that_a_linked_python_brings_along_is_accepted(it):
+    it.publish(wheel(it.dist, it.name))
+    it.require(f"{it.name}==1.0")
+    (link := it.user / "python3").symlink_to(real := os.path.realpath(sys.executable))
+
+    def install_with(python, code):
+        it.plain(python, "-m", "venv", "--clear", it.venv)
+        return it.keel("install", code=code)
+
+    install_with(real, 0)
+    said = install_with(link, None)
+    expect_fixed(not said.returncode, said.output)

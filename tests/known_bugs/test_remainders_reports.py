@@ -8,10 +8,12 @@ from tests.install.test_build_hooks import it, running, upstream
 from tests.install.test_failures import WAITS
 from tests.installers.conftest import trial
 from tests.support.cluster import eventually
+from tests.support.installing import lock
 from tests.support.known_bugs import expect_fixed
 from tests.support.nodes import Js
+from tests.support.operating import token
 from tests.support.packages import npm_tarball, wheel
-from tests.support.reports import answer
+from tests.support.reports import answer, install
 
 __all__ = ["it", "running", "trial", "upstream"]
 
@@ -54,3 +56,17 @@ def test_a_machine_whose_install_has_run_a_script_before_the_stop_is_named(trial
         job.result()
     trial.keel("agent", "--stop")
     expect_to_be_named(trial.cluster, target, "victim")
+
+
+@pytest.mark.known_bug("who-same-host-name-hides-unreported-fetch")
+def test_a_download_is_a_gap_although_another_machine_of_that_name_has_reported(
+    make_cluster, tmp_path
+):
+    cluster, target = make_cluster(mirrors=1), "pkg:npm/lib@1.0.0"
+    cluster.publish(tarball := npm_tarball(tmp_path / "dist", "lib"))
+    install(cluster, lock(tmp_path / "app", tarball), "ubuntu", "--no-agent")
+    token(cluster, "issue", "other", "--out", config := tmp_path / "other.toml")
+    other = {"config": config, "home": "other", "env": {"KEEL_MACHINE": "ubuntu"}}
+    cluster.keel("fetch", target, "--to", "out", **other)
+    found = answer(cluster, target)
+    expect_fixed(not found["complete"], found)

@@ -3,7 +3,6 @@
 import gzip
 import os
 import sys
-import zipfile
 
 import pytest
 
@@ -11,7 +10,7 @@ from tests.installers.conftest import trial
 from tests.installers.test_other_sites import has_run
 from tests.installers.test_other_traffic import revoke, site
 from tests.support.known_bugs import expect_fixed
-from tests.support.packages import sdist, tar_bytes, wheel, zip_bytes
+from tests.support.packages import sdist, tar_bytes, wheel
 from tests.support.pythons import BIN, Python
 
 __all__ = ["site", "trial"]
@@ -70,27 +69,3 @@ def test_a_revoked_archive_does_not_run_if_curl_adds_to_it(trial, site):
     assert not has_run(trial, line)
     ran = has_run(trial, f"option='-w %{{http_code}}'; {line}")
     expect_fixed(not ran, trial.result.output)
-
-
-@pytest.mark.known_bug("run-own-wheel-by-find-links-is-refused")
-def test_a_wheel_that_was_just_built_installs_by_its_name(trial):
-    """Its RECORD has no hashes. With those it is installed."""
-    (py := Python(trial, "uv")).source_tree(py.name)
-    with zipfile.ZipFile(built := next(trial.folder.glob("built/*.whl"))) as archive:
-        files = {name: archive.read(name) for name in archive.namelist()}
-    record = next(name for name in files if name.endswith("/RECORD"))
-    built.write_bytes(zip_bytes(files | {record: "".join(f"{name},,\n" for name in files)}))
-    building = f"uv build -q --wheel -p {py.python} -o wheels {py.name}"
-    script = f"{building}; uv pip install --no-index -f wheels {py.name}"
-    result = trial.run("sh", "-ec", script, code=None)
-    assert [*trial.project.glob("wheels/*.whl")], result.output
-    expect_fixed(py.has() and not result.returncode, result.output)
-
-
-@pytest.mark.known_bug("run-isolate-replaces-users-files")
-@pytest.mark.mounts
-def test_an_isolated_command_that_appends_to_a_hidden_file_leaves_its_lines(trial):
-    script = "mkdir -p ~/.cache/tool; echo $0 >> ~/.cache/tool/log"
-    trial.plain("sh", "-ec", script, "mine")
-    result = trial.keel("run", "--isolate", "--", "sh", "-ec", script, "job")
-    expect_fixed("mine" in (trial.user / ".cache/tool/log").read_text(), result.output)

@@ -1,22 +1,15 @@
 """Open bugs of revoking lists of targets, and of the policy on licences."""
 
-import os
 import time
-from contextlib import ExitStack, closing
 
 import pytest
 
-from tests.faults.conftest import small_disk
-from tests.faults.test_disks import move_to
 from tests.policy.test_restores import deny, fetch
-from tests.support.authority import publish, upload
 from tests.support.cluster import eventually
-from tests.support.faults import SmallDisk
 from tests.support.known_bugs import expect_fixed
 from tests.support.packages import npm_tarball
 from tests.support.paths import Trial
 
-__all__ = ["small_disk"]
 VERSIONS = ["1.0.1", "1.0.2", "1.0.3", "2.0.0"]
 
 
@@ -53,57 +46,6 @@ def test_a_denied_licence_counts_beside_a_choice_of_others(make_cluster, tmp_pat
     eventually(lambda: fetch(cluster, "plain", code=None).returncode == 3)
     said = fetch(cluster, "longer", code=None)
     expect_fixed(said.returncode == 3, said.output)
-
-
-@pytest.mark.known_bug("authority-large-revocation-rejected-with-ample-room")
-@pytest.mark.mounts
-def test_a_long_list_is_revoked_if_the_disk_has_room_for_it(make_cluster, small_disk, tmp_path):
-    """As many digests are saved with the same reason, if no file has one of them."""
-    cluster = make_cluster(mirrors=1)
-    cluster.wipe("mirror-0")
-    cluster.cut_power("authority-0")
-    move_to(cluster, "authority-0", small_disk)
-    cluster.start("mirror-0")
-    cluster.publish(npm_tarball(tmp_path, "lib"))
-
-    def revoke(*more, code):
-        targets = [*more, *(f"sha256:{os.urandom(32).hex()}" for _ in range(5000))]
-        (listed := tmp_path / "list").write_text("\n".join(targets))
-        words = "--from", listed, "--reason", "It steals credentials. " * 17, "--timeout", 120
-        return cluster.keel("revoke", *words, "--yes", code=code)
-
-    if (said := revoke("pkg:npm/lib@1.0.0", code=None)).returncode:
-        assert "room" in said.stderr
-        revoke(code=0)
-    expect_fixed(not said.returncode, said.output)
-
-
-@pytest.mark.known_bug("authority-long-list-skips-the-check-for-room")
-@pytest.mark.mounts
-def test_a_long_list_on_a_full_disk_leaves_room_for_a_small_revocation(make_cluster, tmp_path):
-    cluster = make_cluster(mirrors=1)
-    cluster.wipe("mirror-0")
-    cluster.cut_power("authority-0")
-    with ExitStack() as stack:
-
-        def larger_disk(folder):
-            return stack.enter_context(closing(SmallDisk(folder, 100)))
-
-        disk = move_to(cluster, "authority-0", larger_disk)
-        cluster.start("mirror-0")
-        items = [upload(f"p{at}", size=8) for at in range(7800)]
-        for at in range(0, len(items), 1950):
-            publish(cluster, items[at : at + 1950])
-        lines = (
-            f"pkg:pypi/p{at}@1.0?file_name={it.entry.filename}" for at, it in enumerate(items) if at
-        )
-        (listed := tmp_path / "list").write_text("\n".join(lines))
-        words = "revoke", "--yes", "--timeout", 10, "--reason", "It steals credentials. " * 7
-        with disk.full():
-            eventually(lambda: not cluster.keel(*words, "pkg:pypi/p1@1.0", code=None).returncode)
-            first = cluster.keel(*words, "--from", listed, code=None)
-            said = cluster.keel(*words, "pkg:pypi/p0@1.0", code=None)
-    expect_fixed(not said.returncode, first.output + said.output)
 
 
 @pytest.mark.known_bug("policy-refuses-javas-dual-licence")
