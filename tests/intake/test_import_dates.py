@@ -43,6 +43,15 @@ def test_a_token_that_may_not_date_files_still_imports(shared_cluster, tmp_path)
     assert year(shared_cluster, "undated") > 2024
 
 
+def test_a_file_outside_a_tokens_prefixes_costs_its_own_files_nothing(shared_cluster, tmp_path):
+    words = "--scope", "publish", "--prefix", "pypi/team-", "--out", (ci := tmp_path / "ci.toml")
+    token(shared_cluster, "issue", "team", *words)
+    for name in ("aaa", "team-one", "team-two"):
+        dated(wheel(tmp_path / "old", name))
+    said = shared_cluster.keel("import", "--json", tmp_path / "old", config=ci, code=1).json
+    assert said["imported"] == 2
+
+
 def test_an_index_without_dates_gives_last_modified(shared_cluster, team):
     team.html, modified = True, {"Last-Modified": "Sat, 04 May 2019 20:00:00 GMT"}
     team.add_python("modified")

@@ -80,7 +80,8 @@ class Importer:
         self._met: set[Target] = set()  # the projects that the folders have
         # The folders' files of the projects whose place depends on all of them, with their digests.
         self._undecided = defaultdict[Target, dict[Target, bytes]](dict)
-        self._may_date: asyncio.Task[bool] | None = None
+        self._may_date: bool | None = None
+        self._probing = asyncio.Lock()
         self.report = Report()
         self._names = ImportedNames(client, self.report.notes, beside=beside)
 
@@ -121,15 +122,15 @@ class Importer:
                 return str(error)
             return ""
 
-        async def may_date() -> bool:
-            if (why := await objection(date)) and why != await objection(0):
-                self.report.notes.append(f"the files are dated today, since {why}")
-                return False
-            return True
-
-        if date and not self._may_date:
-            self._may_date = asyncio.create_task(may_date())
-        return date if self._may_date and await self._may_date else 0
+        if date and self._may_date is None:
+            async with self._probing:
+                if self._may_date is None and not (why := await objection(date)):
+                    self._may_date = True
+                # A file that is rejected for another reason shows nothing.
+                elif self._may_date is None and why != await objection(0):
+                    self.report.notes.append(f"the files are dated today, since {why}")
+                    self._may_date = False
+        return date if self._may_date else 0
 
     async def _keep(self, old: Entry, date: int) -> None:
         """Skip a file that is here, but for an earlier date. A publish would end its deletion."""
