@@ -1,7 +1,8 @@
 # run-old-lock-refuses-public-release
 
 - **Found by:** an independent tester
-- **How it showed:** After a package's own source was taken out of `pyproject.toml`, `uv sync` got a 404 for the public release.
-- **Cause:** Each hash that the lockfile had at the start is a condition of admission, also where the installer locks again.
-- **Fix:** None yet. It is [open](../open/run-old-lock-refuses-public-release.md).
-- **Test:** tests/known_bugs/test_remainders_upstreams.py::test_a_project_can_go_back_from_a_patched_wheel_to_the_public_one, which is expected to fail
+- **How it showed:** After a project went back from a patched wheel to the public release of that version, `keel run -- uv sync` got 404. It came with the fix of [install-lockfile-admits-namesake](install-lockfile-admits-namesake.md).
+- **Cause:** The old lockfile's hash was a condition of the admission, although uv was locking again.
+- **Fix:** uv asks for a listing only when it locks again, so the condition ends with that.
+- **Test:** tests/intake/test_conditions.py::test_uv_goes_back_from_a_patched_wheel_to_the_public_release
+- **Cost:** None known.

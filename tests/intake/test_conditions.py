@@ -77,6 +77,20 @@ def test_an_install_admits_only_what_is_locked(site, upstream, tmp_path, command
     site.keel(*words, **options)
 
 
+def test_uv_goes_back_from_a_patched_wheel_to_the_public_release(site, upstream, tmp_path):
+    upstream.add_python("unpatched")
+    project, own = site.folder(), wheel(tmp_path, "unpatched", **OURS)
+    plain = '[project]\nname = "app"\nversion = "1"\ndependencies = ["unpatched==1.0"]\n'
+    source = f'[tool.uv.sources]\nunpatched = {{path = "{own}"}}\n'
+    uv, env = VENV / "bin/uv", {"HOME": str(tmp_path), "UV_PYTHON": sys.executable}
+    env["UV_DEFAULT_INDEX"] = f"{upstream.url}/simple"
+    (project / "pyproject.toml").write_text(plain + source)
+    run([uv, "lock", "--offline"], cwd=project, env=env)
+    (project / "pyproject.toml").write_text(plain)
+    own.unlink()
+    site.keel("run", "--", uv, "sync", cwd=project, env=env)
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_installed_files_meet_an_archive_exactly_if_it_has_them(tmp_path, seed):
     rng = random.Random(seed)

@@ -470,7 +470,7 @@ class Indexes:
 
     def as_locked(self) -> AbstractContextManager[None]:
         """The calling installer would reject other bytes too, but only after their admission."""
-        return admitting_only(lambda it: of_pins(self._installers.pins(it.whole), it))
+        return admitting_only(lambda it: of_pins(self._installers.kept_pins(it.whole), it))
 
     async def check_unlisted(
         self, file: Target, url: str, headers: Headers, *, guessed: bool = False

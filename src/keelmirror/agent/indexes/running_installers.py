@@ -66,6 +66,13 @@ class RunningInstallers:
     def pins(self, project: Target) -> list[Pin]:
         return [pin for it in self.calling() for pin in it.hashed.get(project, ())]
 
+    def kept_pins(self, project: Target) -> list[Pin]:
+        """Without those of an installer that is locking the project again."""
+        kept = (
+            it for it in self.calling() if not (it.plan.lists_to_relock and project in it.listed)
+        )
+        return [pin for it in kept for pin in it.hashed.get(project, ())]
+
     def plan(self) -> Plan:
         """The caller's own, and not that of an installer which has started it."""
         return next((it.plan for it in reversed(self.calling())), Plan())

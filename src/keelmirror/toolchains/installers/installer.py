@@ -101,6 +101,7 @@ class Plan:
     # It will take just the versions of what is `locked`, and compare their hashes itself.
     # So their listings need not be brought up to date.
     settled: bool = False
+    lists_to_relock: bool = False  # it asks for a listing only if it gives up what is `locked`
     hashed: Collection[Target] = ()  # files whose hashes it compares itself, though no pin has them
     checksummed: Collection[Target] = ()  # releases of which it checks the contents, as Yarn does
     optional: Sequence[str] = ()  # the indexes that its user has told it to pass over if they fail

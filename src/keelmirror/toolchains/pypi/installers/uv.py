@@ -204,6 +204,7 @@ class Uv(Installer, NeedsProxy):
                 way_out = "run `uv lock --upgrade-package {name}`"
                 wanted.holdings[:] = [it._replace(way_out=way_out) for it in wanted.holdings]
                 plan.offline = dict.fromkeys(("UV_OFFLINE", "UV_NO_SYNC"), "true")
+                plan.lists_to_relock = True
         present = [] if is_tool else common.present_in(folder)
         plan.locked, plan.prefetch = wanted.holdings, common.to_prefetch(wanted.holdings, present)
         if verb == "install" and not words.has("--no-deps"):
