@@ -6,3 +6,4 @@ To reserve every restricted prefix would break those that close a part of the de
 A prefix with no such package cannot be told from one of public names, and needs `reserved`.
 
 Test: `tests/intake/test_restricted.py`, which used to expect the public package.
+- **Status:** Only narrowed. [Still open](../open/restrict-unpublished-name-goes-upstream.md): a prefix that has no package of its own yet.

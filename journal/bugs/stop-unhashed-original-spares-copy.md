@@ -5,6 +5,7 @@
 - **Cause:** Intake asked for an unlisted project once, and again only if a feed of changes named it while intake ran. It never asks for a private name.
 - **Fix:** Such projects are now looked at in turn, and those with stopped files at each start too. The file `unlisted` has a digest for each file, so a look costs only the page.
 - **Test:** `tests/intake/test_stopped_names.py`: `test_a_later_file_is_found_without_a_feed_of_changes` and `test_a_file_that_came_while_intake_was_down_is_found_at_its_start`
+- **Status:** Only narrowed. [Still open](../open/stop-unhashed-original-spares-copy.md): the wait for a turn, and the two cases below.
 
 ## What the turns cost
 
