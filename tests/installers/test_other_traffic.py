@@ -133,6 +133,28 @@ def test_wget_and_a_curl_with_its_own_ca_get_an_archive_unless_it_is_stopped(tri
         assert not has_run(trial, line) and REASON in trial.result.stderr, (line, trial.result)
 
 
+def test_a_stopped_archive_does_not_run_with_something_added_to_it(trial, site):
+    archive = tar_bytes({"tool": f"echo {trial.name} ran\n"})
+    site.pages = {"a.tgz": archive, "page": b"hello\n"}
+    url, unpack = f"{site.url}/a.tgz", "tar xzf t || true; sh tool"
+    code = 'import sys, tarfile; tarfile.open(None, "r|gz", sys.stdin.buffer).extractall()'
+    lines = [
+        f"curl -sf -w 200 {url} | {sys.executable} -c '{code}' || true; sh tool",
+        f"curl -sf -w 200 {url} >t || true; {unpack}",
+        f"curl -sf -w 200 -o - {url} >t || true; {unpack}",
+        f"curl -sf {url} {site.url}/page >t || true; {unpack}",
+        f"echo | gzip >t; curl -sf {url} >>t || true; zcat t | tail -c +2 | tar x; sh tool",
+        f"curl -sSf --cacert {site.ca} -w 200 -C - -o t {url}; {unpack}",
+        f"wget -nv {url} {site.url}/page; mv a.tgz t; {unpack}",
+    ]
+    for line in lines:
+        assert has_run(trial, f"rm -f t; {line}"), (line, trial.result.output)
+    revoke(trial, archive)
+    for line in lines:
+        assert not has_run(trial, f"rm -f t; {line}"), line
+        assert REASON in trial.result.stderr, (line, trial.result)
+
+
 @pytest.mark.parametrize("at", ["url", "plain"])
 def test_a_program_gets_bytes_of_an_archive_before_it_is_whole(trial, site, at):
     site.pages["data.tar.gz"] = content = gzip.compress(os.urandom(1 << 20))
