@@ -36,7 +36,7 @@ So downloads in parts were wrong, steady ones timed out, and a wget with GnuTLS,
 | Option | Outcome |
 |---|---|
 | Never decrypt for curl or wget below the gate | Not sound: `-w "\n"`, which many have in `.curlrc`, changes the digest that the relay sees. So do ranges and a second address |
-| **Leave it to the gate if the bytes go to a file, or if the relay sees just one whole answer** | Chosen. Such a caller is "watched". `agent/base/pipes.py` |
+| **Leave it to the gate if nothing is added to an archive, and if code in a pipe is just one whole answer** | Chosen. Such a caller is "watched". `agent/base/pipes.py` |
 | Cut a watched caller's plain answer if it is stopped | Worse than no cut: the relay does not know the digest of a part, and passed that on to `eval`. It is now refused before its first byte, or else goes on whole |
 | Stream an archive to any other program, and hold only its end | Not built. A program that unpacks as it reads would have its files before the refusal |
 | **Hold it, and send two bytes a second meanwhile** | Chosen. No timeout for silence fires, and the whole takes no longer. A limit on speed still can, and a progress bar stands still |

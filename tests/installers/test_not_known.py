@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from keelmirror.gate.saved_names import saved_names
 from tests.installers.test_any_command import shell
 from tests.installers.test_other_sites import FETCH, maker
 from tests.installers.test_trigger import SETUP
@@ -130,6 +131,43 @@ def test_in_an_outage_a_shell_kills_no_program_for_reading_its_own_fixture(trial
     own = "import tarfile as it; it.open('t').extractall('o'); open('o/node_modules/dep/index.js')"
     result = trial.plain("sh", "-c", f'{SETUP}; {sys.executable} -c "{own}"; exit $?', code=1)
     assert "stale" in result.stderr and (trial.project / "o/node_modules/dep/index.js").exists()
+
+
+def test_in_an_outage_own_files_are_not_taken_for_downloads(trial, maker):
+    (trial.dist / "long").write_text("x" * 2_000_000)
+    (trial.dist / "health").write_text("ok\n")
+    (trial.dist / "tool").write_text("echo it ran\n")
+    trial.start_agent()
+    trial.go_stale()
+    # curl opens the pipe once it has its answer, which is too long for it to end before `wc`.
+    beside = f"""mkfifo out; curl -fsS {maker}/long -o out >/dev/null & exec 3<out
+        echo 'echo own work' >own.sh; wc -c <&3; wait; sh own.sh"""
+    assert trial.run("sh", "-ec", beside).stdout == "2000000\nown work\n"
+    assert trial.run("sh", "own.sh").stdout == "own work\n"
+    same = f"curl -fsS {maker}/health | cat; echo ok >status; read it <status; echo $it"
+    assert trial.run("sh", "-ec", same).stdout == "ok\nok\n"
+    assert not trial.run("sh", "-ec", f"curl -fsSO {maker}/tool; . ./tool", code=4).stdout
+
+
+@pytest.mark.parametrize(
+    ("line", "name", "is_saved"),
+    [
+        ("curl -fsSLof https://a.test/b", "f", True),
+        ("curl --output bin/f https://a.test/b", "f", True),
+        ("curl -O https://a.test/b.sh?c=d/e#f", "b.sh", True),
+        ("curl -OJ https://a.test/b", "any", True),
+        ("curl -O https://a.test/{b,c}.sh", "c.sh", True),
+        ("wget https://a.test/b%20c?d=e", "b c?d=e.1", True),
+        ("wget --output-document=f https://a.test/b", "f", True),
+        ("wget -qi list", "any", True),
+        ("aria2c https://a.test/b", "any", True),
+        ("curl -s -w %{http_code} -o /dev/null https://a.test/b", "own.sh", False),
+        ("wget -q https://a.test/b", "b.sh", False),
+    ],
+)
+def test_which_names_a_downloader_may_save(line, name, is_saved):
+    names = saved_names(line.split())
+    assert (not names or bool(names.fullmatch(name))) == is_saved
 
 
 def test_in_an_outage_downloads_are_kept_and_read_but_do_not_run(trial, maker):

@@ -116,10 +116,10 @@ def test_what_is_copied_over_a_package_does_not_run_in_the_next_command(trial, s
 
 @pytest.mark.known_bug("run-outage-takes-own-files-for-downloads")
 def test_a_commands_own_file_is_read_although_an_answer_had_the_same_bytes(trial, maker):
-    (trial.dist / "health").write_text("ok\n")
+    (trial.dist / "health").write_text("ok=1\n")
     trial.start_agent()
     trial.go_stale()
-    own = "echo ok >{0}; read it <{0}; echo own $it".format
+    own = "echo ok=1 >{0}; read it <{0}; echo own $it".format
     assert "own ok" in trial.run("bash", "-c", own("first")).stdout
     result = trial.run("bash", "-c", f"curl -fsS {maker}/health | cat; {own('status')}", code=None)
     expect_fixed("own ok" in result.stdout, result.output)

@@ -62,10 +62,11 @@ def test_an_offline_uv_without_keels_variables_keeps_a_cache_with_a_built_wheel(
 
 
 @pytest.mark.known_bug("run-reshaped-archive-download-runs-revoked")
-def test_a_revoked_archive_does_not_run_if_curl_adds_to_it(trial, site):
-    site.pages["a.tgz"] = archive = tar_bytes({"tool": f"echo {trial.name} ran\n"})
+def test_a_revoked_archive_does_not_run_if_its_download_is_cut(trial, site):
+    files = {"tool": f"echo {trial.name} ran\n", "zeal": os.urandom(1 << 18).hex()}
+    site.pages["a.tgz"] = archive = tar_bytes(files)
     revoke(trial, archive)
-    line = f"curl -fsS $option {site.url}/a.tgz >a.tgz; tar xf a.tgz || true; sh tool"
-    assert not has_run(trial, line)
-    ran = has_run(trial, f"option='-w %{{http_code}}'; {line}")
-    expect_fixed(not ran, trial.result.output)
+    line = f"""curl -fsS {site.url}/slow/a.tgz >a.tgz &
+        while kill -0 $! && [ $(cat a.tgz | wc -c) -lt 50000 ]; do sleep 0.1; done
+        kill $!; wait; tar xf a.tgz || true; sh tool"""
+    expect_fixed(not has_run(trial, line), trial.result.output)

@@ -324,13 +324,19 @@ class GateJudge:
         return max((it.code for it in stops), default=0)
 
     def _wrote(
-        self, kind: str, above: list[Command], files: list[str], since: int, pid: int
+        self,
+        kind: str,
+        above: list[Command],
+        files: list[str],
+        named: list[str],
+        since: int,
+        pid: int,
     ) -> None:
         """A build's packages are noted as built here. A stopped download is taken out, and `pid`
         hears of that.
         """
         command = [self._first, *above][-1]
-        saved = {"written": files, "saved since": since}
+        saved = {"written": files, "named": named, "saved since": since}
         answer = self._ask({"built": files} if kind == outputs.BUILD else saved, command)
         for stop in map(Stop, answer.get("stops", ())):
             self._deny(stop, pid)

@@ -17,8 +17,9 @@ TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
 
-    # It gets the files, when their writer began, and the process that is waiting.
-    Tell = Callable[[list[str], int, int], None]
+    # It gets the new files, those of them that their writer may have named, when it began, and the
+    # process that is waiting.
+    Tell = Callable[[list[str], list[str], int, int], None]
 
 BUILD, DOWNLOAD = "build", "download"
 FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which dates files
@@ -67,6 +68,17 @@ class _Writer:
         named = (part for it in words[1:] for part in (it, it.partition("=")[2], it[2:]))
         self.folders = [cwd, *(os.path.join(cwd, it) for it in named if it and "://" not in it)]
         self.places = {os.path.realpath(f"/proc/{pid}/fd/1")}
+        self.words = words
+
+    def named_among(self, files: list[str]) -> list[str]:
+        """The others are the work of programs that ran beside a downloader."""
+        if self.kind != DOWNLOAD:
+            return files
+        from keelmirror.gate.saved_names import saved_names
+
+        if not (names := saved_names(self.words)):
+            return files
+        return [it for it in files if it in self.places or names.fullmatch(os.path.basename(it))]
 
     def files(self) -> list[str]:
         """Its words may name any file or folder. A build's may lie deeper, as in a workspace."""
@@ -119,7 +131,7 @@ class Outputs:
                 is_due = has_ended or (with_running_builds and writer.kind == BUILD)
                 try:
                     if is_due and (files := writer.files()):
-                        writer.tell(files, writer.since, waiting)
+                        writer.tell(files, writer.named_among(files), writer.since, waiting)
                 finally:
                     if has_ended:
                         del self._writers[writer.pid]

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import re
+import shutil
 import stat
 import time
 from collections.abc import Iterable, Iterator
@@ -20,6 +22,9 @@ from keelmirror.install.origins import note_known
 _WAY_OUT = "use another version"
 _DATA = {".json", ".jsonl", ".csv", ".tsv", ".txt", ".xml", ".yaml", ".yml", ".toml", ".html"}
 _DATA |= {".md", ".log", ".sql", ".pem", ".asc", ".sha256", ".dat", ".png", ".jpg", ".pdf"}
+_VALUE = re.compile(rb"(\w[\w.,:+-]*)[\w .,:+-]*\r?\n?")  # one line of plain words
+_LONGEST_VALUE = 80  # bytes
+_RUN_OTHERS = {"eval", "exec", "source", "command", "builtin", "time", "trap", "coproc"}
 _EMPTY = Pin(None, (sha256().digest(),))
 _BESIDE_NAMES, _BESIDE_BYTES = 10_000, 256 << 20
 _LARGE = 16 << 20  # bytes, which take as long to hash as a round trip
@@ -40,6 +45,8 @@ async def judge_written(verdicts: Verdicts, question: Message) -> Message:
     """
     files = await asyncio.to_thread(list, _hashed(question["written"]))
     holdings, code = [*files], [it for it in files if not _is_data(it.path)]
+    if question.get("read by shell"):
+        code = [it for it in code if not _is_value(it.path)]
     for text, is_code in question.get("scripts", ()):
         for end in (b"", b"\n", b"\n\n"):  # which a shell has taken off
             pin = Pin(None, (sha256(text + end).digest(),))
@@ -66,7 +73,8 @@ async def judge_written(verdicts: Verdicts, question: Message) -> Message:
         verdicts.unjudged.note_streams(pins)
         return answer | {"if code": told_unknown(verdict, holdings[0])}
     if saved_since := question.get("saved since"):
-        verdicts.unjudged.note_downloads(files, saved_since)
+        named = {*map(Path, question["named" if "named" in question else "written"])}
+        verdicts.unjudged.note_downloads((it for it in files if it.path in named), saved_since)
         return answer
     return answer | {"stops": stops or [told_unknown(verdict, it) for it in new]}
 
@@ -87,6 +95,14 @@ def is_download(verdicts: Verdicts, file: Path, digest: bytes, question: Message
 def _is_data(file: Path) -> bool:
     """A shell opens a program's input just as it does a script, so only the name can tell."""
     return file.suffix.lower() in _DATA
+
+
+def _is_value(file: Path) -> bool:
+    """Such as "ok", which any answer may be too. A shell would find no command in it."""
+    with suppress(OSError):
+        if file.stat().st_size <= _LONGEST_VALUE and (line := _VALUE.fullmatch(file.read_bytes())):
+            return not ((first := line[1].decode()) in _RUN_OTHERS or shutil.which(first))
+    return False
 
 
 async def require_not_stopped(verdicts: Verdicts, digests: list[bytes]) -> None:
