@@ -11,9 +11,6 @@ from tests.support.agent import RunningAgent
 from tests.support.cluster import eventually
 from tests.support.images import Repository, image, layer
 from tests.support.known_bugs import expect_fixed
-from tests.support.operating import token
-from tests.support.packages import wheel
-from tests.support.python_projects import PythonProject
 from tests.support.upstream import running_upstream
 
 __all__ = ["hub", "node", "site", "theirs"]
@@ -59,40 +56,6 @@ def test_a_build_takes_no_image_that_its_signature_policy_rejects(node):
     node.host.wraps = True
     done = node.host.podman(*words, code=None)
     expect_fixed(done.returncode, done.output)
-
-
-@pytest.mark.known_bug("run-old-lock-refuses-public-release")
-def test_a_project_can_go_back_from_a_patched_wheel_to_the_public_one(make_cluster, tmp_path):
-    with running_upstream(tmp_path) as upstream:
-        upstream.add_python("lib")
-        it = PythonProject(make_cluster(mirrors=1, **upstream.options), tmp_path / "machine")
-        with it.stack:
-            fork = wheel(it.project, "lib", files={"lib/patch.py": ""})
-            plain = '[project]\nname = "app"\nversion = "0"\ndependencies = ["lib==1.0"]\n'
-            source = f'[tool.uv.sources]\nlib = {{path = "{fork.name}"}}\n'
-            it.write("pyproject.toml", plain + source)
-            it.plain("uv", "lock", "--offline")
-            it.write("pyproject.toml", plain)
-            fork.unlink()
-            said = it.run("uv", "sync", code=None)
-            (it.project / "uv.lock").unlink()
-            it.run("uv", "sync")
-    expect_fixed(not said.returncode, said.output)
-
-
-@pytest.mark.known_bug("import-by-team-token-refuses-its-own-files")
-def test_a_file_outside_a_tokens_prefixes_costs_an_import_no_other(make_cluster, tmp_path):
-    cluster, config = make_cluster(mirrors=1), tmp_path / "team.toml"
-    token(cluster, "issue", "team", "--out", config, "--scope", "publish", "--prefix", "pypi/team-")
-
-    def imported(foreign):
-        for name in (foreign, f"team-{foreign}"):
-            wheel(tmp_path / foreign, name)
-        return cluster.keel("import", "--json", tmp_path / foreign, config=config, code=None).json
-
-    assert imported("zzz")["imported"] == 1
-    said = imported("aaa")
-    expect_fixed(said["imported"] == 1, said)
 
 
 @pytest.mark.known_bug("image-release-leaves-stated-layer-held")
