@@ -3,5 +3,5 @@
 - **Found by:** an independent tester
 - **How it showed:** With GPL-2.0-only denied, a POM with `CDDL + GPLv2 with classpath exception` was refused.
 - **Cause:** `_TERMS` takes ` + ` for "and".
-- **Fix:** None yet. It is [open](../open/policy-refuses-javas-dual-licence.md).
-- **Test:** tests/known_bugs/test_remainders_stops.py::test_cddl_plus_gpl_is_a_choice, which is expected to fail
+- **Fix:** The CDDL or the EPL beside a GPL with the classpath exception is a choice, and so is a "tri-license". "GPL-compatible" names no licence.
+- **Test:** tests/policy/test_facts.py::test_a_choice_in_words_is_still_a_choice

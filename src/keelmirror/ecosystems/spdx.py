@@ -18,9 +18,20 @@ _IN_NAMES = re.compile(  # which would be taken for operators
     r"|(?P<Lesser>library or lesser|lesser or library)",
     re.IGNORECASE,
 )
-_OFFER = re.compile(r"(?i)\b(dual|either)\b|, or\b")
-_CHOICES = re.compile(r"(?i)(?<![\w-])or(?![\w-])|\|| / ")
-_TERMS = re.compile(r"(?i)(?<![\w-])and(?![\w-])|[;&]| \+ |,(?!\s*(?:v|version)?[\s.]*[0-9])")
+_ASIDES = re.compile(  # which neither name a licence nor offer one
+    r"(?i)\b[AL]?GPL[-v\d.]*[- ]compatible|\beither (?=version)"
+    r"|(?<=\d) or (v|version )?\d(\.\d)?(?![\w-]| clause)"
+)
+_JAVAS_CHOICE = re.compile(
+    r"(?i)(\b(?:CDDL|EPL)[-v\d. ]{0,8})[,+] (?=GPL[^,;]{0,20}(classpath|\bCPE))"
+)
+_OFFER = re.compile(r"(?i)\b(dual|either|tri.?licen[cs]\w*)\b")
+_GROUP = re.compile(r"\(([^()]*)\)")
+_CLAUSES = re.compile(
+    r"(?i)(?<![\w-])and(?![\w/-])|;|,(?= with\b| (?!or\b)[^,]*\b(?:dual|either)\b)"
+)
+_CHOICES = re.compile(r"(?i)(?<![\w-])(?:and/)?or(?![\w-])|\|| / ")
+_TERMS = re.compile(r"(?i)&| \+ |,(?!\s*(?:v|version)?[\s.]*[0-9])")
 _NOTICE = re.compile(r"(?i)under the terms of|(licen[cs]ed|released|distributed) under")
 _FILLERS = re.compile(r"(?i)\b(the|licen[cs]ed?|version)\b|\bv(?=[0-9])|[,()]")
 _COMMONS = re.compile(r"(?i)\bCC[- ]BY\b|creative ?commons\W+(attribution|org/licenses/by)")
@@ -91,36 +102,97 @@ def spdx(stated: str) -> str:
     if valid := canonical(text) or canonical(text.replace("/", " OR ")):  # Cargo's old form
         return valid
     text = _LATER.sub("", _IN_NAMES.sub(lambda it: it.lastgroup or "", text))
+    text = _JAVAS_CHOICE.sub(r"\1 or ", _ASIDES.sub("", text))
     if "\n" in stated.strip() or len(stated) > MAX_TEXT:
         if (title := _named(text[:_TITLE])) == UNKNOWN and (notice := _NOTICE.search(text)):
             return _named(text[notice.end() :][:_TITLE])
         return _in_words(text) if len(text) <= _TITLE else title
     parts = _OPERATOR.split(text)
     parts[::2] = [it.strip() and _in_words(it) for it in parts[::2]]
-    is_prose = (UNKNOWN in parts and "or" in parts[1::2]) or _OFFER.search(text)  # "GPL 2 or 3"
+    is_prose = (UNKNOWN in parts and "or" in parts[1::2]) or re.search(r";|, (or|with)\b", text)
+    is_prose = is_prose or _OFFER.search(text)
     parts[::2] = [f"({it})" if " " in it else it for it in parts[::2]]
     return (not is_prose and canonical(" ".join(parts))) or _in_words(text)
 
 
-def _in_words(text: str) -> str:
-    """All the licences that a sentence names are needed, unless it offers a choice."""
-    is_choice = _OFFER.search(text)
-    choices = []
-    for choice in _CHOICES.split(text.replace("and/or", "or")):
-        names = {_named(it): None for it in _TERMS.split(choice) if it.strip()}
-        exact = {_family(it) for it in names if not it.startswith(_VAGUE)}
-        known = [it for it in names if it != UNKNOWN]
-        known = [it for it in known if not (it.startswith(_VAGUE) and _family(it) in exact)]
-        choices += [(" OR " if is_choice else " AND ").join(known)] * bool(known)
-    return " OR ".join(choices) or UNKNOWN
+def _in_words(text: str, is_choice: bool = False) -> str:
+    """All the licences that a sentence names are needed, but for the choices in its clauses.
+
+    A word such as "dual" reaches beyond its clause only if that has nothing to choose from.
+    """
+    if text.count("(") > _MAX_DEPTH:
+        text = re.sub("[()]", " ", text)
+    text, names = _GROUP.sub(_opened, text), []
+    for clause in _split(_CLAUSES, text):
+        names.append(name := _in_clause(clause, is_choice))
+        outside = _masked(clause).strip().lower()
+        is_choice |= outside.startswith("or ") and name != UNKNOWN
+        has_choice = " OR " in name or _CHOICES.search(outside)
+        is_choice |= bool(_OFFER.search(outside) and not has_choice)
+    return _joined(names, is_choice)
+
+
+def _in_clause(clause: str, is_choice: bool) -> str:
+    if _OFFER.search(outside := _masked(clause)):
+        clause, is_choice = clause if "//" in clause else clause.replace("/", " / "), True
+    is_list = is_choice or ", or " in outside
+    choices = (
+        _joined([_in_term(it, is_choice) for it in _split(_TERMS, choice)], is_list)
+        for choice in _split(_CHOICES, clause)
+    )
+    return " OR ".join(it for it in choices if it != UNKNOWN) or UNKNOWN
+
+
+def _in_term(term: str, is_choice: bool) -> str:
+    """With the sentences in its parentheses. One name there is another name for the same."""
+    outside, names = _masked(term), []
+    for group in re.finditer("\0+", outside):
+        inner = term[group.start() + 1 : group.end() - 1]
+        if " " in (name := _in_words(inner, is_choice)):
+            names.append(name)
+    return _joined([_named(outside.replace("\0", " ") if names else term), *names], False)
+
+
+def _joined(names: list[str], is_choice: bool) -> str:
+    """Without unknown ones, and those that lack the version which another has."""
+    known = [it for it in dict.fromkeys(names) if it != UNKNOWN]
+    single = [it for it in known if " OR " not in it and " AND " not in it]
+    exact = {_family(it) for it in single if not it.startswith(_VAGUE)}
+    vague = {it for it in single if it.startswith(_VAGUE) and _family(it) in exact}
+    known = [it for it in known if it not in vague]
+    if is_choice or len(known) < 2:
+        return " OR ".join(known) or UNKNOWN
+    return " AND ".join(f"({it})" if " OR " in it else it for it in known)
+
+
+def _opened(group: re.Match[str]) -> str:
+    """Without the parentheses of a remark, such as "(version 2)" or "(or MIT)"."""
+    is_remark = re.match(r"(?i)or\b", group[1]) or _named(group[1]) == UNKNOWN
+    return f" {group[1]} " if is_remark else group[0]
+
+
+def _masked(text: str) -> str:
+    """With NUL for each character of its parentheses."""
+    text = text.replace("\0", " ")
+    while _GROUP.search(text):
+        text = _GROUP.sub(lambda it: "\0" * len(it[0]), text)
+    return text
+
+
+def _split(separators: re.Pattern[str], text: str) -> list[str]:
+    """But not within parentheses."""
+    cuts = [0, *(at for it in separators.finditer(_masked(text)) for at in it.span()), len(text)]
+    parts = (text[start:end] for start, end in zip(cuts[::2], cuts[1::2], strict=True))
+    return [" ".join(it.split()) for it in parts if it.strip()]
 
 
 def _named(text: str) -> str:
     if valid := canonical(text := text.strip()) or canonical(re.split(r"(?i)\swith\s", text)[0]):
         return valid
     text = text.replace("_", " ")
-    if commons := _creative_commons(text):
-        return commons
+    if commons := _COMMONS.search(text):
+        before, rest = text[: commons.start()], text[commons.start() :]
+        return _joined([_named(before), _creative_commons(rest)], False)
     found = [(it, name) for words, name in _NAMES.items() if (it := re.search(words, text, re.I))]
     found += [(it, it.lastgroup + "-") for it in _GNU.finditer(text) if it.lastgroup]
     # An id with spaces in place of its dashes, or with the word "licence".
@@ -138,11 +210,8 @@ def _versioned(start: str, text: str) -> str:
 
 
 def _creative_commons(text: str) -> str:
-    if not (found := _COMMONS.search(text)):
-        return ""
-    rest = text[found.start() :]
-    terms = [it for words, it in _COMMONS_TERMS.items() if re.search(words, rest, re.IGNORECASE)]
-    return _versioned("-".join(["CC-BY", *terms, ""]), rest)
+    terms = [it for words, it in _COMMONS_TERMS.items() if re.search(words, text, re.IGNORECASE)]
+    return _versioned("-".join(["CC-BY", *terms, ""]), text)
 
 
 def _family(name: str) -> str:
