@@ -317,4 +317,6 @@ def test_without_a_gate_it_refuses_a_new_install_from_a_folder_and_spares_an_old
         assert "deny-licenses" in install("new", code=3).stderr
         assert not (trial.project / "new/node_modules" / trial.name).exists()
         trial.keel("run", "--no-gate", "--", "npm", "rebuild", cwd=trial.project / "old")
+        trial.publish(file := npm_tarball(trial.dist, f"{trial.name}-neighbour"))
+        install("old")
         assert (trial.project / "old/node_modules" / trial.name).exists()

@@ -56,6 +56,18 @@ def left_anywhere(service: Source, command: Command) -> list[Holding]:
     return [local_wheels.with_digests(service, it, int(began * 1e9)) for it in held]
 
 
+def _brought_by(service: Source, command: Command) -> list[Holding]:
+    """Only the packages that have come since it began, also of an install's trees."""
+    if not (call := command.call):
+        return []
+    began = _began(command)
+    found = [it for each in TOOLCHAINS.values() for it in each.arrivals(call, lambda _: began)]
+    if installer := command.installer:
+        places = [it._replace(is_whole=False) for it in destinations_of(service, installer, call)]
+        found += TOOLCHAINS[installer.ecosystem].installed_in(places, began)
+    return found
+
+
 def _began(command: Command) -> float:
     """No later than the date of any file made since, also if the wall clock has been put back."""
     return min(command.since, time.time() - (time.monotonic() - command.began))
@@ -69,9 +81,10 @@ async def require_clear(service: Service, holdings: list[Holding], command: Comm
     await service.client.refresh()
     listed, began = await service.as_listed(holdings), int(_began(command) * 1e9)
     found = await service.judge.stopped(listed, every_digest=False, with_policy=True)
-    found = [
-        it for it in found if not is_policys(it.refusal) or is_laid_since(it.holding, began, [])
-    ]
+    if any(is_policys(it.refusal) for it in found):  # which spares what was there before
+        brought = await service.as_listed(await asyncio.to_thread(_brought_by, service, command))
+        new = {pin.release for it in brought if is_laid_since(it, began, []) for pin in it.pins}
+        found = [it for it in found if not is_policys(it.refusal) or it.pin.release in new]
     refusals = [it.located for it in found]
     if not (found or (command.call and command.call.env.get(ALLOW_UNKNOWN) == "1")):
         found = await _of_unknown_origin(service, holdings, _began(command), command.installs)
