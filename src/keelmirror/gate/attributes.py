@@ -19,7 +19,7 @@ from keelmirror.gate.outputs import FILE_CLOCK
 
 Spans = list[list[int]]  # from when and until when each such program has run
 
-_SETTERS = {"chown", "chgrp", "chmod", "setfacl", "chcon", "restorecon", "touch"}
+SETTERS = {"chown", "chgrp", "chmod", "setfacl", "chcon", "restorecon", "touch"}
 _STATX = {"x86_64": 332, "aarch64": 291}
 _BIRTH, _BIRTH_AT, _WORKING_FOLDER = 0x800, 80, -100  # as in statx(2)
 _MOST_SPANS, _RUNNING = 2000, 2**63 - 1
@@ -32,7 +32,7 @@ class Setters:
     def follow(self, program: str, words: list[str], pid: int) -> None:
         """A program that is about to start. sudo takes its command out of the gate's sight."""
         names = [it.rpartition("/")[2] for it in (program, *words[:1])]
-        is_setter = not _SETTERS.isdisjoint([*names, *(words[1:3] if "sudo" in names else ())])
+        is_setter = not SETTERS.isdisjoint([*names, *(words[1:3] if "sudo" in names else ())])
         if is_setter and (handle := telling.handle_of(pid)) >= 0:
             span = [time.clock_gettime_ns(FILE_CLOCK), _RUNNING]
             self.spans = [*self.spans[-_MOST_SPANS:], span]
@@ -51,8 +51,12 @@ def _await_end(handle: int, span: list[int]) -> None:
 
 def package_laid_at(folder: str, spans: Spans) -> int:
     """A running program may write into a package's folder, and a link may date its description."""
-    described = f"{folder}/METADATA" if folder.endswith(".dist-info") else f"{folder}/package.json"
-    return min(filter(None, (laid_at(it, spans) for it in (folder, described))), default=0)
+    dates = (laid_at(it, spans) for it in (folder, description_of(folder)))
+    return min(filter(None, dates), default=0)
+
+
+def description_of(folder: str) -> str:
+    return f"{folder}/METADATA" if folder.endswith(".dist-info") else f"{folder}/package.json"
 
 
 def laid_at(path: str, spans: Spans) -> int:

@@ -18,6 +18,7 @@ from keelmirror.gate import bytecode, marks, outputs
 from keelmirror.gate.attributes import package_laid_at, setters
 from keelmirror.gate.bare_installs import BareInstalls
 from keelmirror.gate.builds import BEFORE_TASK, JVM, SPAWNER, Build, Builds
+from keelmirror.gate.copiers import Copiers
 from keelmirror.gate.crates import AllowedCrates
 from keelmirror.gate.folders import Folders, Stop, changed_at
 from keelmirror.gate.laying import Makers, is_keeper
@@ -98,6 +99,7 @@ class GateJudge:
         self._packed: dict[str, bytes] = {}  # what each allowed archive is, by its path
         self._first = Command(0)  # for a daemon that has outlived them all
         self._watching, self._watched = _thread.allocate_lock(), set[bytes | None]()
+        self._copiers = Copiers(home)
         self._installers = set[int]()  # the processes that may lay packages
         self._moved_away: dict[str, tuple[int, int]] = {}  # see `_is_put_back`
         self._new_since = outputs.earliest_unjudged(home, self._first.since)
@@ -197,6 +199,7 @@ class GateJudge:
         words = os.fsdecode(line).split("\0")
         self._builds.renew(words, pid)
         setters.follow(program, words, pid)
+        self._copiers.follow(program, pid)
         self._outputs.settle(pid)  # so that a download is known as one
         if not self._may_run_written(program, words, pid):
             return False
@@ -554,6 +557,7 @@ class GateJudge:
 
     def conclude(self, command: object, code: int) -> tuple[int | None, list[str]]:
         assert isinstance(command, Command)
+        self._copiers.settle()
         self._outputs.settle(command.pid, with_running_builds=True)
         self._commands, self._above = [it for it in self._commands if it is not command], {}
         self._forget()  # that it needed no word of the packages in its own trees

@@ -91,8 +91,10 @@ class FolderJudge:
         passed = [it for it in packages if it.holding.pins and not first_stop(stopped, it.holding)]
         refusals: dict[Path, Refusal | NotKnown]
         if isinstance(verdict, NotKnown):
-            start = outages.start_of_outage(self._verdicts.service.client, since)
-            installed = (it.holding for it in passed if it.installed)
+            service = self._verdicts.service
+            start = outages.start_of_outage(service.client, since)
+            installed = [it.holding for it in passed if it.installed]
+            due += outages.copied_among(installed, service.client, service.home, question["spans"])
             due += (it for it in installed if outages.is_laid_since(it, start, question["spans"]))
             refusals = {it.path: verdict for it in due}
         else:

@@ -20,6 +20,7 @@ from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.pins import Holding, Pin
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
+from keelmirror.gate import copiers
 from keelmirror.install.known_stops import known_stops
 from keelmirror.trust.restrictions import name_of
 
@@ -110,6 +111,8 @@ class Verdicts:
         except (KeelError, TimeoutError) as error:
             return NotKnown(without_answer(error).refusals[0], self._known_among(pins))
         self._answered_at = time.time_ns()
+        with suppress(OSError):  # those copies were made in no outage, or in one that has ended
+            (self.service.home / copiers.LOG).unlink()
         if (not self._settling or self._settling.done()) and self.unjudged.notes():
             self._settling = asyncio.create_task(self._settle())
         return stopped
