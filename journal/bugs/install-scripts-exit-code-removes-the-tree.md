@@ -1,7 +1,7 @@
 # install-scripts-exit-code-removes-the-tree
 
-- **Found by:** an independent tester
-- **How it showed:** After a `postinstall` that exited 6, `node_modules` was gone. After exit 1 it stayed.
-- **Cause:** `_lay_and_complete` tells a refusal by the exit code, which may be the script's own.
-- **Fix:** None yet. It is [open](../open/install-scripts-exit-code-removes-the-tree.md).
-- **Test:** tests/known_bugs/test_remainders_installs.py::test_node_modules_stays_if_a_script_exits_with_a_code_that_keel_uses_too, which is expected to fail
+- **Found by:** an independent tester, as a regression
+- **How it showed:** A script exited 4 or 6 by itself, as wget and curl do without a network, and keel took the new `node_modules` away.
+- **Cause:** A refusal was known by the exit code alone.
+- **Fix:** The gated runner is told that such a script has exited 1. Only if it answers with another code has it refused something. Otherwise the tree stays, and keel exits as the script did.
+- **Test:** tests/install/test_failures.py::test_node_modules_stays_whatever_its_scripts_exit_code

@@ -1,7 +1,9 @@
 # install-scripts-see-the-replaced-packages
 
-- **Found by:** an independent tester
-- **How it showed:** A project upgraded away from a revoked release, and its `postinstall` copied `node_modules`. The copy had the revoked code, and the install exited 0.
-- **Cause:** `keep_for_undoing` keeps what was replaced inside the tree until the scripts have ended.
-- **Fix:** None yet. It is [open](../open/install-scripts-see-the-replaced-packages.md).
-- **Test:** tests/known_bugs/test_remainders_installs.py::test_a_script_that_copies_node_modules_gets_no_revoked_release_that_was_replaced, which is expected to fail
+- **Found by:** an independent tester, as a regression
+- **How it showed:** A project upgraded away from a revoked release, and its script copied `node_modules`. The copy had the revoked code.
+- **Cause:** What the commit had replaced waited for an undo in `node_modules/.keel-staging`.
+- **Fix:** Before any script starts, it is moved to `KEEL_HOME/replaced`. What a kill leaves there is deleted by a later such install, once it is a day old.
+- **Test:** tests/install/test_failures.py::test_a_script_finds_no_replaced_release_in_its_project
+- **Cost:** If `KEEL_HOME` is on another disk, the replaced packages are copied.
+- **Left:** If `KEEL_HOME` has no room for them, they stay in the tree as before.

@@ -215,3 +215,20 @@ def test_random_upgrades_side_by_side_end_as_under_uv(it, seed):
         with ThreadPoolExecutor(2) as pool:
             found = [*pool.map(lambda service: outcome(service, ".venv", "install"), "ab")]
         assert found == [outcome(at, ".uvs", "run", "--", "uv", "sync", "--frozen") for at in "ab"]
+
+
+@pytest.mark.parametrize("code", [3, 6])
+def test_node_modules_stays_whatever_its_scripts_exit_code(it, code):
+    with_script(it, f"exit {code}", "")
+    it.keel("install", code=code)
+    assert (it.project / "node_modules" / it.name).exists()
+
+
+def test_a_script_finds_no_replaced_release_in_its_project(it):
+    with_script(it, "true", "")
+    it.keel("install")
+    it.cluster.revoke(f"pkg:npm/{it.name}@1.0.0", "--wait")
+    with_script(it, "cp -r . ../copy", "", version="2.0.0")
+    it.keel("install")
+    copied = [file.read_text() for file in (it.project.parent / "copy").rglob("index.js")]
+    assert copied and all("2.0.0" in text for text in copied)

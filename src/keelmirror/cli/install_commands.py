@@ -63,7 +63,7 @@ def run_commands(
     import shlex
     from functools import partial
 
-    from keelmirror.cli.report import Failure, note
+    from keelmirror.cli.report import Failure, ScriptFailure, note
     from keelmirror.errors import Refused
 
     jobs = report.get("jobs") or [b""] * len(report["commands"])  # an older agent has none
@@ -73,10 +73,10 @@ def run_commands(
         what = f"`{shlex.join(argv)}`"
         scripts = "it" if reason.endswith(" script") else "them"
         note(f"keel: {reason}, so running {f'{scripts} as {what} does' if job else what}")
-        load_ending = partial(pickle.loads, at_end)
+        load_ending, is_scripts = partial(pickle.loads, at_end), False
         try:
             if job:
-                code = _run_job(pickle.loads(job), env | own, folder, locks)
+                code, is_scripts = _run_job(pickle.loads(job), env | own, folder, locks)
             else:
                 code = _run_installer(argv, env | own, folder, locks, load_ending)
         finally:
@@ -89,7 +89,9 @@ def run_commands(
             if stops := "postponed_for" in report and pickle.loads(report["postponed_for"]):
                 note(f"keel: {message}")
                 raise Refused(stops)
-            raise Failure(message, code if code > 0 else 128 - code)
+            raise (ScriptFailure if is_scripts else Failure)(
+                message, code if code > 0 else 128 - code
+            )
     for step in report["after"]:
         pickle.loads(step)()
     return []
@@ -103,19 +105,26 @@ def _snapshot(path: str) -> object:
 
 def _run_job(
     job: Callable[[GatedRunner], int], env: dict[str, str], folder: str, locks: list[int]
-) -> int:
-    runner = take_runner(env, folder)
+) -> tuple[int, bool]:
+    """The exit code, and whether that is a script's own although a refusal has it too."""
+    from keelmirror.errors import Cause
+
+    runner, own = take_runner(env, folder), 0
 
     def work() -> int:
+        nonlocal own
         try:
-            return runner.finish(job(runner))
+            code = job(runner)
+            own = code if code in [*Cause] else 0
+            return runner.finish(1 if own else code)
         except RunnerGone:
             return runner.finish(1) or 1
 
     try:
-        return _holding(locks, runner.process, work, runner.hang_up)
+        code = _holding(locks, runner.process, work, runner.hang_up)
     finally:
         runner.close()
+    return (own, True) if own and code == 1 else (code, False)
 
 
 def _run_installer(

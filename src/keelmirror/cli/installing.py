@@ -172,9 +172,12 @@ def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLock
     try:
         return _complete(report, options, env, held)
     except KeelError as error:
+        from keelmirror.cli.report import ScriptFailure
+
+        is_refusal = error.exit_code in [*Cause] and not isinstance(error, ScriptFailure)
         for undo in undoing:
             try:
-                undo.run(is_refusal=error.exit_code in [*Cause])
+                undo.run(is_refusal=is_refusal)
             except (OSError, KeelError) as fault:
                 print(f"keel: cannot put {undo.base} back as it was: {fault}", file=sys.stderr)
         raise

@@ -27,6 +27,10 @@ class Failure(KeelError):
         self.exit_code, self.fields = exit_code, fields
 
 
+class ScriptFailure(Failure):
+    """Its exit code is a script's own, and tells of no refusal."""
+
+
 class Partial(Refused):
     """Some targets were refused. The fields say what was done for the others."""
 

@@ -304,8 +304,12 @@ async def _attempt(
             for tree in trees:
                 await in_thread(tree.staging.commit, tree.changes)
             done = done._replace(trees=trees, head=check.allowed_by, staying=staying, files=laid)
-            kept = (it.staging.keep_for_undoing(it.changes) for it in trees if request.undoes)
-            return done._replace(used=[*used], undoing=[*filter(None, kept)] if commands else ())
+            kept = [
+                await in_thread(it.staging.keep_for_undoing, it.changes, request.home)
+                for it in trees
+                if request.undoes and commands
+            ]
+            return done._replace(used=[*used], undoing=[*filter(None, kept)])
     except OSError as error:
         paths = [*filter(None, (error.filename, error.filename2))] or [request.folder]
         where = max((os.fsdecode(it).partition(f"/{STAGING}")[0] for it in paths), key=len)

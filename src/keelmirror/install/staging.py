@@ -2,6 +2,8 @@
 
 import os
 import sys
+import tempfile
+import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property
@@ -18,6 +20,7 @@ from keelmirror.install.trees.stamps import known_list
 from keelmirror.toolchains.pypi.scan.suffixes import COMING, GOING
 
 _NAMES = sys.getfilesystemencoding(), sys.getfilesystemencodeerrors()  # os.fsencode is slow
+_LONGEST_SCRIPTS = 24 * 3600  # seconds, after which what was set aside counts as left by a kill
 
 
 class Staging:
@@ -154,7 +157,7 @@ class Staging:
         with changes.committing():
             self._done = _swap(self._base, self._folder, changes.remove, changes.markers)
 
-    def keep_for_undoing(self, changes: TreeChanges) -> "Undo | None":
+    def keep_for_undoing(self, changes: TreeChanges, home: Path) -> "Undo | None":
         """After the commit. None if an installer is to change the tree, and nothing tells how."""
         if not (changes.state or all(it.job for it in changes.commands)):
             return None
@@ -167,14 +170,38 @@ class Staging:
         self._is_kept = bool(earlier)
         state = changes.state and (changes.state, changes.state())
         has_scripts = any(it.job for it in changes.commands)
-        markers = [*changes.markers]
-        return Undo(self._base, self._folder, added, earlier, markers, state, has_scripts)
+        markers, aside = [*changes.markers], ""
+        if has_scripts and earlier and (aside := _set_aside([*earlier.values()], home)):
+            earlier = {path: f"{aside}/{at}" for at, path in enumerate(earlier)}
+        return Undo(self._base, self._folder, added, earlier, markers, state, has_scripts, aside)
+
+
+def _set_aside(paths: list[str], home: Path) -> str:
+    """Out of the project, which a script may copy or search. Gives the folder that has them by
+    their numbers, or nothing if they have stayed, as for lack of room.
+    """
+    folder, renames = "", Renames("")
+    try:
+        (above := home / "replaced").mkdir(exist_ok=True)
+        for other in above.iterdir():
+            with suppress(OSError):
+                if other.stat().st_mtime < time.time() - _LONGEST_SCRIPTS:
+                    clear_away(other)
+        folder = tempfile.mkdtemp(dir=above)
+        for at, path in enumerate(paths):
+            renames.move(path, f"{folder}/{at}")
+    except OSError:
+        renames.undo()
+        with suppress(OSError):
+            os.rmdir(folder)
+        return ""
+    return folder
 
 
 class Undo(NamedTuple):
     """Takes a commit back if the commands after it fail. It is pickled for the command's process.
 
-    Paths are relative to the base. What has gone waits in the staging `folder`.
+    Paths are relative to the base. What has gone waits in the staging `folder`, or `aside`.
     """
 
     base: str
@@ -184,11 +211,13 @@ class Undo(NamedTuple):
     markers: Sequence[str]
     state: tuple[Callable[[], object], object] | None  # as `TreeChanges` has it, and its value
     has_scripts: bool
+    aside: str = ""
 
     def run(self, *, is_refusal: bool) -> None:
         """A tree whose script has only failed stays, as under its installer."""
         is_ours = not self.state or self.state[0]() == self.state[1]
-        is_whole = all(map(os.path.lexists, self.earlier.values()))  # or another install has run
+        needed = *self.earlier.values(), *[self.folder] * bool(self.aside)
+        is_whole = all(map(os.path.lexists, needed))  # or another install has run
         if is_ours and is_whole and (is_refusal or not self.has_scripts):
             os.makedirs(tree := f"{self.folder}/undo/tree")
             staged = Renames(tree)
@@ -197,8 +226,9 @@ class Undo(NamedTuple):
             _swap(self.base, f"{self.folder}/undo", self.added, self.markers)
 
     def forget(self) -> None:
-        with suppress(OSError):
-            clear_away(Path(self.folder))
+        for folder in filter(None, (self.folder, self.aside)):
+            with suppress(OSError):
+                clear_away(Path(folder))
 
 
 def _swap(base: str, folder: str, remove: Sequence[str], markers: Sequence[str]) -> Renames:
