@@ -11,6 +11,10 @@ PINNED = [
     ("setup.py", "setup(install_requires=['Bad[x] == 1.0; os_name==\"posix\"'])", PY),
     ("setup.py", 'ALL = """\nbad==1.0\n"""\nif x == 1:\n    setup(extras_require={"a": ALL})', PY),
     ("setup.py", "REQUIRES = ['bad>=1']\nsetup(python_requires='>=3')", "pkg:pypi/bad"),
+    ("setup.py", "IPYTHON = 'bad==1.0'\nsetup(python_requires='==3.11')", PY),
+    ("setup.py", 'python_requires = """\nbad==1.0\n"""', PY),
+    ("setup.py", """setup(extras_require=json.loads('{"shell": ["bad==1.0"]}'))""", PY),
+    ("setup.py", """ALL = '{"a": ["bad @ https://x.test/bad-1.0-py3-none-any.whl"]}'""", PY),
     ("setup.cfg", "[options]\r\ninstall_requires =\r\n  bad==1.0  # old==2\r\n", PY),
     ("setup.cfg", "\ufeff[options.extras_require]\ntest = bad\n", "pkg:pypi/bad"),
     ("noxfile.py", '"""other==1.0"""\nsession.install("bad==1.0", "any==2.*")', PY),
@@ -74,6 +78,7 @@ def test_a_subprojects_version_comes_from_the_builds_properties(tmp_path):
     [
         ("setup.py", "setup(install_requires=[f'bad=={V}'])"),
         ("setup.py", "setup(install_requires=['bad==' + V])"),
+        ("setup.py", "python_bad = '==1.0'\nsetup(install_requires=['bad' + python_bad])"),
         ("setup.py", "print 'bad==1.0'"),
         ("build.gradle", 'api "com.acme:bad:${versionOf(1)}"'),
         ("build.gradle", 'api "com.acme:bad:" + v'),

@@ -18,7 +18,8 @@ _NAME = r"(?<![\w.-])([A-Za-z0-9][\w.-]*+) *+(?:\[[\w ,.-]*+\])? *+"
 _PIN = re.compile(rf"{_NAME}\(? *+===? *+(v?\d[\w.!+-]*+)(?!\*)")
 _COMPUTED = re.compile(rf"{_NAME}===? *+(?:\{{|%s|%\(|\$|\Z)")
 _HOLE = "\0"  # in a program's text, for what it fills in
-_HOLES = re.compile(r"%(\(\w*+\))?[-+ #\d.]*+[sdrif]|\$?\{[^{}]*+\}|\$\w++")
+_HOLES = re.compile(r"%(\(\w*+\))?[-+ #\d.]*+[sdrif]|\$?\{(?:(?!==|://)[^{}])*+\}|\$\w++")
+_PYTHONS_OWN = re.compile(r"(require[sd]_)?python(_requires|_version)?")  # a name for its versions
 _WORD = r"[\w.!+\0-]"
 # A pin with a hole: as a word of a command, as a line by itself, or without its name.
 _WITH_HOLE = re.compile(
@@ -85,7 +86,8 @@ def program(path: Path) -> Reading:
         raise ValueError(f"it is not in a Python that keel can parse: {error}") from None
     passed = {id(it.value) for it in nodes if isinstance(it, ast.Expr) and _string(it.value)}
     named = [it for it in nodes if isinstance(it, ast.keyword | ast.Assign)]
-    passed.update(id(it.value) for it in named if "python" in _name_of(it) and _string(it.value))
+    pythons = (it.value for it in named if _PYTHONS_OWN.fullmatch(_name_of(it)))
+    passed.update(id(it) for it in pythons if re.fullmatch(r"[\s\d.*,<>=!~]+", _string(it)))
     texts = [text for it in nodes if id(it) not in passed and (text := _text(it, passed))]
     lists = (
         it
