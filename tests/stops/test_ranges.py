@@ -30,6 +30,9 @@ VERSIONS = "0.9.0 1.0.0 1.2.0 1.2.5 1.10.0 2.0.0"
         ("maven", "(,1.0.0],(1.2.0,2.0.0)", "0.9.0 1.0.0 1.2.5 1.10.0"),
         ("pypi", "[1.2.5,]", "1.2.5 1.10.0 2.0.0"),
         ("pypi", "[,1.0.0]", "0.9.0 1.0.0"),
+        ("maven", "(1.0.0,1.2.5)", "1.2.0"),
+        ("npm", "(1.2.5,)", "1.10.0 2.0.0"),
+        ("npm", "1.0.0-0.3 || 2.0.0", "2.0.0"),
         ("npm", "[1.0.0, 1.2.5)", "1.0.0 1.2.0"),
         ("golang", ">= 1.2.0, < v2.0.0", "1.2.0 1.2.5 1.10.0"),
     ],
@@ -44,6 +47,7 @@ def test_a_range_has_the_versions_between_its_bounds(kind, text, within):
     [
         *("", "*", "latest", "4", "1.2", "<", "||", "1.0.0 ||", "<= 1.2", "> 1", "< 1.x"),
         *("< 1.0.0, >= 2.0.0", ">= 1.0.0, >= 2.0.0", ">= 1.0.0, < 2.0.0, 3.0.0", "2.0.0 - 1.0.0"),
+        *("(1.0.1, 1.0.4)", "[1.0.1, 1.0.4]", "1.0.1-1.0.3", "1.0.1-1.0.3 || 2.0.0"),
         *("> 1.0.0 < 1.0.0", "< 2.0.0 (fixed)", "!= 1.0.0", "<1.0.0||" * 1000 + "1.0.0"),
     ],
     ids=lambda it: it[:30],
@@ -109,3 +113,9 @@ def test_a_range_is_not_called_done_by_a_mirror_that_lags(make_cluster, tmp_path
         cluster.publish(wheel(tmp_path, "lib", "1.2"))
         words = "hold", "--from", "-", "--ecosystem", "pypi", "--reason", "why"
         assert "may be left out" in cluster.keel(*words, input="lib<2", code=4).output
+
+
+@pytest.mark.parametrize("line", ["stealer (1.0.1, 1.0.4)", "stealer 1.0.1-1.0.3 || 2.0.0"])
+def test_a_line_that_may_be_a_list_or_a_range_is_refused(shared_cluster, line):
+    words = "revoke", "--from", "-", "--ecosystem=npm", "--reason", "why", "--yes"
+    shared_cluster.keel(*words, input=line, code=2)

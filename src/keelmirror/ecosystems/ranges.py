@@ -36,8 +36,9 @@ def read_range(kind: Ecosystem, text: str) -> Test | None:
         return None
     if _INTERVALS.fullmatch(text):
         intervals = re.findall(_INTERVAL, text)
-        # Outside Maven, `[1.0,1.5]` is as often a list of two.
-        if kind.name != "maven" and all(all(it) and it[::3] == ("[", "]") for it in intervals):
+        # Outside Maven, `[1.0,1.5]` and `(1.0,1.5)` are as often lists of two.
+        are_lists = all(all(it) and it[0] + it[3] in ("[]", "()") for it in intervals)
+        if kind.name != "maven" and are_lists:
             return None
         tests = [_between(kind, _bounds_of(*it)) for it in intervals]
     else:
@@ -49,9 +50,15 @@ def read_range(kind: Ecosystem, text: str) -> Test | None:
 
 def may_be_range(kind: Ecosystem, text: str) -> bool:
     """Whether a list whose words are all exact versions may still mean more than those."""
+    return bool(
+        _is_dashed(text) or _IN_BRACKETS.search(text) or ".." in text or kind.may_be_range(text)
+    )
+
+
+def _is_dashed(text: str) -> bool:
+    """`1.0.1-1.0.3` is a valid prerelease, but more likely a range."""
     dashed = ([[*map(int, it.split("."))] for it in ends] for ends in _DASHED.findall(text))
-    is_dashed = any(low < high for low, high in dashed)
-    return is_dashed or bool(_IN_BRACKETS.search(text)) or ".." in text or kind.may_be_range(text)
+    return any(low < high for low, high in dashed)
 
 
 def _bounds_of(opening: str, low: str, high: str, closing: str) -> list[Bound]:
@@ -72,7 +79,7 @@ def _alternative(kind: Ecosystem, text: str) -> Test | None:
         return _between(kind, [(found[at], found[at + 1]) for at in (1, 3) if found[at]])
     if found := _FROM_TO.fullmatch(text):
         return _between(kind, [(">=", found[1]), ("<=", found[2])])
-    if found := _EXACT.fullmatch(text):
+    if (found := _EXACT.fullmatch(text)) and not _is_dashed(text):
         return _between(kind, [(">=", found[1]), ("<=", found[1])])
     return None
 
