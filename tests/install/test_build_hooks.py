@@ -648,7 +648,13 @@ def test_the_projects_own_wheel_is_built_before_anything_is_staged_in_its_folder
     assert it.built() and {*(it.project / "seen").read_text().split()} == {"hook.py"}
 
 
-@pytest.mark.parametrize("other", ["keel", "uv"])
+def test_the_users_own_lock_on_the_project_does_not_hold_up_its_build(it):
+    it.lock_project()
+    it.plain("flock", ".", "timeout", "-s", "KILL", "120", *it.cluster.program, "install")
+    assert "app-1.0" in it.installed()
+
+
+@pytest.mark.parametrize("other", ["keel", "keel with another TMPDIR", "uv"])
 def test_builds_of_one_folder_take_turns(it, other):
     backend = '"setuptools.build_meta"\nbackend-path = ["."]'
     it.write("common/pyproject.toml", pyproject("common").replace('"toy_backend"', backend))
@@ -660,10 +666,11 @@ def test_builds_of_one_folder_take_turns(it, other):
         rest = '[tool.uv]\npackage = false\nsources = { common = { path = "../common" } }'
         it.write(f"{name}/pyproject.toml", pyproject(name, ["common"], rest=rest))
         it.run("uv", "lock", cwd=it.project / name)
-    second = ["install"] if other == "keel" else ["run", "--", "uv", "sync", "--frozen"]
+    second = ["run", "--", "uv", "sync", "--frozen"] if other == "uv" else ["install"]
+    env = {"TMPDIR": str(it.folder)} if "TMPDIR" in other else {}
     with ThreadPoolExecutor(1) as pool:
         first = pool.submit(it.built, cwd=it.project / "a")
-        it.keel(*second, cwd=it.project / "b")
+        it.keel(*second, cwd=it.project / "b", env=env)
     assert first.result() and not (it.project / "common/met").exists()
 
 

@@ -10,6 +10,7 @@ import gc
 import marshal
 import os
 import sys
+import time
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
 JOB, REQUIRED, BUILT = "job", "required", "built"  # files in the folder that it is given
 # What it does. The first builds only if the backend needs no more than it has.
 ASK_THEN_BUILD, ASK_BESIDE_BUILD, ASK, BUILD = range(4)
+_F_OFD_GETLK, _F_OFD_SETLK = 36, 37  # Python 3.8 has no names for them
 
 
 def _tell(folder: str, name: str, value: list[str] | str) -> None:
@@ -32,11 +34,34 @@ def _hear(folder: str, name: str) -> Any:
 
 def _take_turn(uvs_lock: str) -> None:
     """At the source folder, until this process ends. Backends keep their work there."""
-    for path, flags in ((".", os.O_RDONLY), (uvs_lock, os.O_RDONLY | os.O_CREAT)):
+    for take, path in ((_lock_folder, "."), (_lock_file, uvs_lock)):
         try:  # noqa: SIM105 (contextlib is slow to import)
-            fcntl.flock(os.open(path, flags, 0o666), fcntl.LOCK_EX)
+            take(path)
         except OSError:  # uv, too, goes on without it
             pass
+
+
+def _lock_file(path: str) -> None:
+    fcntl.flock(os.open(path, os.O_RDONLY | os.O_CREAT, 0o666), fcntl.LOCK_EX)
+
+
+def _lock_folder(path: str) -> None:
+    """With a record lock, since the user may hold an flock on the folder around the install.
+
+    A folder takes only read locks, so the turn is that of a process whose lock is the only one.
+    """
+    folder = os.open(path, os.O_RDONLY)
+
+    def call(command: int, kind: int) -> int:
+        whole = kind.to_bytes(2, sys.byteorder) + bytes(30)  # a struct flock
+        return int.from_bytes(fcntl.fcntl(folder, command, whole)[:2], sys.byteorder)
+
+    while True:
+        call(_F_OFD_SETLK, fcntl.F_RDLCK)
+        if call(_F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_UNLCK:
+            return
+        call(_F_OFD_SETLK, fcntl.F_UNLCK)
+        time.sleep(0.02 + os.urandom(1)[0] / 2000)
 
 
 def _main(folder: str) -> int:
