@@ -4,6 +4,7 @@ import shutil
 import sys
 import tarfile
 import zipfile
+from pathlib import Path
 
 import pytest
 
@@ -149,6 +150,21 @@ def test_a_fresh_environments_pip_passes(it):
     it.plain(sys.executable, "-m", "venv", it.venv)
     with_environment(it)
     it.keel("check", ".")
+
+
+def test_so_does_that_of_a_python_that_is_linked_from_another_folder(it):
+    (link := it.folder / "local/bin/python3").parent.mkdir(parents=True)
+    link.symlink_to(Path(sys.executable).resolve())
+    it.plain(link, "-m", "venv", it.venv)
+    with_environment(it)
+    it.keel("check", ".")
+
+
+def test_a_published_pip_of_the_same_version_does_not_vouch_for_other_code(it):
+    with_environment(it)
+    unpack(wheel(it.dist, "pip", "92.0", files={"pip/own.py": "1"}, script="pip"), it.site)
+    it.publish(wheel(it.folder, "pip", "92.0"))
+    assert ALLOW in it.keel("install", code=5).stderr
 
 
 def test_an_upgraded_pip_is_compared_like_any_package(it):

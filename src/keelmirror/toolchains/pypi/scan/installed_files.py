@@ -97,8 +97,14 @@ def _is_seeded(info: Path) -> bool:
         return True
     libraries = [site.parent]
     with suppress(*READ_ERRORS):
-        base = Path((read_settings(site.parents[2]) or {})["home"]).parent
-        libraries += base.glob(f"lib*/{site.parent.name}")
+        settings = read_settings(root := site.parents[2]) or {}
+        # `home` may be the folder of a link to Python, and the environment may have a copy.
+        pythons = root / "bin/python", settings.get("executable", root / "bin/python")
+        for home in {
+            Path(settings["home"]),
+            *(Path(os.path.realpath(it)).parent for it in pythons),
+        }:
+            libraries += home.parent.glob(f"lib*/{site.parent.name}")
     have = {it for name, it in recorded(info) if it and not name.startswith(("../", info.name))}
     for folder in (*(it / "ensurepip/_bundled" for it in libraries), Path(_DEBIANS_SEEDS)):
         for wheel in folder.glob(f"{stem}-*.whl"):
