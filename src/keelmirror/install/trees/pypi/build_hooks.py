@@ -9,6 +9,7 @@ import fcntl
 import gc
 import marshal
 import os
+import struct
 import sys
 import time
 
@@ -20,6 +21,8 @@ JOB, REQUIRED, BUILT = "job", "required", "built"  # files in the folder that it
 # What it does. The first builds only if the backend needs no more than it has.
 ASK_THEN_BUILD, ASK_BESIDE_BUILD, ASK, BUILD = range(4)
 _F_OFD_GETLK, _F_OFD_SETLK = 36, 37  # Python 3.8 has no names for them
+_FLOCK = struct.Struct("hhqqi4x")
+_BUILDS_BYTE = 1 << 55  # between those that install/locks.py has for trees and for marks
 
 
 def _tell(folder: str, name: str, value: list[str] | str) -> None:
@@ -53,8 +56,8 @@ def _lock_folder(path: str) -> None:
     folder = os.open(path, os.O_RDONLY)
 
     def call(command: int, kind: int) -> int:
-        whole = kind.to_bytes(2, sys.byteorder) + bytes(30)  # a struct flock
-        return int.from_bytes(fcntl.fcntl(folder, command, whole)[:2], sys.byteorder)
+        said = fcntl.fcntl(folder, command, _FLOCK.pack(kind, 0, _BUILDS_BYTE, 1, 0))
+        return int(_FLOCK.unpack(said)[0])
 
     while True:
         call(_F_OFD_SETLK, fcntl.F_RDLCK)
