@@ -1,7 +1,8 @@
 # check-passes-pin-in-a-variable-named-python
 
-- **Found by:** an independent tester
-- **How it showed:** `keel check` exited 0 for a `setup.py` with `IPYTHON = "ipython==1.0"`, which was revoked.
-- **Cause:** `written_pins.program` passes over each text whose name has "python", which is meant for `python_requires`. `_HOLES` blanks all between braces.
-- **Fix:** None yet. It is [open](../open/check-passes-pin-in-a-variable-named-python.md).
-- **Test:** tests/known_bugs/test_remainders_installs.py::test_check_finds_a_revoked_pin_whatever_its_variable_is_called, which is expected to fail
+- **Found by:** an independent tester.
+- **How it showed:** `keel check` exited 0 on a setup.py with `IPYTHON = "ipython==1.0"`, or with that pin in a JSON text, though the release was revoked. It came with a fix since 0.6.0.
+- **Cause:** Every text whose name had "python" in it was passed over, and all between braces was taken for a field to fill in.
+- **Fix:** Only a bare specifier under a name for Python's own version is passed over. Braces around a pin or an address are no field.
+- **Test:** tests/ecosystems/test_written_pins.py::test_a_version_that_is_written_out_is_found_and_no_other
+- **Cost:** `"evil==1.0" + MARKER` stays unread, with exit 1, since the version may go on in the other part.

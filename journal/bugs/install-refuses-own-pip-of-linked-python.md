@@ -1,7 +1,8 @@
 # install-refuses-own-pip-of-linked-python
 
-- **Found by:** an independent tester
-- **How it showed:** After `python3 -m venv .venv` through a link, `keel install` exited 5 for pip.
-- **Cause:** `_is_seeded` looks for `ensurepip` beside the `home` in `pyvenv.cfg`, which is the link's folder.
-- **Fix:** None yet. It is [open](../open/install-refuses-own-pip-of-linked-python.md).
-- **Test:** tests/known_bugs/test_remainders_installs.py::test_the_pip_that_a_linked_python_brings_along_is_accepted, which is expected to fail
+- **Found by:** an independent tester.
+- **How it showed:** `keel install` exited 5 for the pip of a fresh environment, if Python was started through a link in another folder and no upstream had that pip. It came with a fix since 0.6.0.
+- **Cause:** ensurepip's wheels were looked for only beside pyvenv.cfg's `home`, which is the link's folder.
+- **Fix:** They are also looked for beside the real Python.
+- **Test:** tests/install/test_unknown_origin.py::test_so_does_that_of_a_python_that_is_linked_from_another_folder
+- **Cost:** None.

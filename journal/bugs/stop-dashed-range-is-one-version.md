@@ -1,7 +1,8 @@
 # stop-dashed-range-is-one-version
 
-- **Found by:** an independent tester
-- **How it showed:** `keel revoke --from` of `1.0.1-1.0.3 || 2.0.0` exited 0 with only 2.0.0 revoked.
-- **Cause:** `_releases` hands what it doubts to `read_range`, whose `_EXACT` takes it for one prerelease.
-- **Fix:** None yet. It is [open](../open/stop-dashed-range-is-one-version.md).
-- **Test:** tests/known_bugs/test_remainders_stops.py::test_a_range_with_a_dash_is_not_taken_for_one_prerelease, which is expected to fail
+- **Found by:** an independent tester.
+- **How it showed:** `1.0.1-1.0.3 || 2.0.0` revoked only 2.0.0, with exit 0. It came with a fix since 0.6.0.
+- **Cause:** The list's reader doubted the word and handed it to the reader of ranges, which took it for one prerelease.
+- **Fix:** Both use one test for a rising pair, and the line is refused.
+- **Test:** tests/stops/test_ranges.py::test_a_line_that_may_be_a_list_or_a_range_is_refused
+- **Cost:** A real version of that form needs a package URL.

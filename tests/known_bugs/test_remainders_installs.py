@@ -1,8 +1,5 @@
 """Open bugs of undoing an install, and of `keel check`."""
 
-import os
-import sys
-
 import pytest
 
 from tests.install.test_build_hooks import it, running, upstream
@@ -42,21 +39,6 @@ def test_node_modules_stays_if_a_script_exits_with_a_code_that_keel_uses_too(it)
     with_script(it, "exit 6", "")
     said = it.keel("install", code=6)
     expect_fixed((it.project / "node_modules" / it.name).exists(), said.output)
-
-
-@pytest.mark.known_bug("check-passes-pin-in-a-variable-named-python")
-def test_check_finds_a_revoked_pin_whatever_its_variable_is_called(it):
-    it.publish(wheel(it.dist, it.name), wheel(it.dist, good := f"{it.name}good"))
-    it.cluster.revoke(f"pkg:pypi/{it.name}@1.0", "--wait")
-
-    def check(name, code):
-        call = f'setup(install_requires=["{good}==1.0"], extras_require={{"shell": [{name}]}})'
-        it.write("setup.py", f'from setuptools import setup\n{name} = "{it.name}==1.0"\n{call}\n')
-        return it.keel("check", ".", code=code)
-
-    check("SHELL", 3)
-    said = check("IPYTHON", None)
-    expect_fixed(said.returncode == 3, said.output)
 
 
 @pytest.mark.known_bug("install-undo-clears-build-of-revoked-backend")
@@ -105,27 +87,4 @@ def test_a_backend_may_run_npm_ci_in_a_project_with_both_lockfiles(it):
     it.lock_project()
     it.write("hook.py", "import subprocess; subprocess.run(['npm', 'ci'], check=True)")
     said = it.keel("install", code=None)
-    expect_fixed(not said.returncode, said.output)
-
-
-@pytest.mark.known_bug("install-hangs-under-flock-of-the-project")
-def test_an_install_ends_under_the_users_lock_of_its_folder(it):
-    it.lock_project()
-    install = *it.cluster.program, "install", "--timeout", 10
-    said = it.plain("flock", "--close", ".", "timeout", "--signal=KILL", 30, *install, code=None)
-    expect_fixed(not said.returncode, f"exit {said.returncode}: {said.output}")
-
-
-@pytest.mark.known_bug("install-refuses-own-pip-of-linked-python")
-def test_the_pip_that_a_linked_python_brings_along_is_accepted(it):
-    it.publish(wheel(it.dist, it.name))
-    it.require(f"{it.name}==1.0")
-    (link := it.user / "python3").symlink_to(real := os.path.realpath(sys.executable))
-
-    def install_with(python, code):
-        it.plain(python, "-m", "venv", "--clear", it.venv)
-        return it.keel("install", code=code)
-
-    install_with(real, 0)
-    said = install_with(link, None)
     expect_fixed(not said.returncode, said.output)

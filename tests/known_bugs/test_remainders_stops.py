@@ -10,31 +10,6 @@ from tests.support.known_bugs import expect_fixed
 from tests.support.packages import npm_tarball
 from tests.support.paths import Trial
 
-VERSIONS = ["1.0.1", "1.0.2", "1.0.3", "2.0.0"]
-
-
-def expect_just_those_or_a_refusal(cluster, versions, meant):
-    cluster.publish(*(npm_tarball(cluster.base / "dist", "lib", it) for it in VERSIONS))
-    (listed := cluster.base / "list.csv").write_text(f'Package,Version\nlib,"{versions}"\n')
-    words = "--from", listed, "--ecosystem", "npm", "--reason", "malware", "--yes", "--wait"
-    said = cluster.keel("revoke", *words, code=None)
-    stopped = [
-        it
-        for it in VERSIONS
-        if cluster.keel("fetch", f"pkg:npm/lib@{it}", "--to", "out", code=None).returncode == 3
-    ]
-    expect_fixed(stopped == ([] if said.returncode else meant), f"{stopped}: {said.output}")
-
-
-@pytest.mark.known_bug("stop-list-in-parentheses-revokes-the-wrong-versions")
-def test_two_versions_in_parentheses_are_not_taken_for_those_between_them(make_cluster):
-    expect_just_those_or_a_refusal(make_cluster(mirrors=1), "(1.0.1, 2.0.0)", ["1.0.1", "2.0.0"])
-
-
-@pytest.mark.known_bug("stop-dashed-range-is-one-version")
-def test_a_range_with_a_dash_is_not_taken_for_one_prerelease(make_cluster):
-    expect_just_those_or_a_refusal(make_cluster(mirrors=1), "1.0.1-1.0.3 || 2.0.0", VERSIONS)
-
 
 @pytest.mark.known_bug("policy-choice-beside-denied-licence-passes")
 def test_a_denied_licence_counts_beside_a_choice_of_others(make_cluster, tmp_path):
