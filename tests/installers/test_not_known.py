@@ -3,6 +3,7 @@
 import json
 import shutil
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -207,3 +208,20 @@ def test_in_an_outage_downloads_are_kept_and_read_but_do_not_run(trial, maker):
     trial.cluster.revoke(f"sha256:{sha256(trial.dist / '2')}", reason=REASON)
     assert ran in trial.run("sh", "3/f").stdout
     assert REASON in trial.run("sh", "2/f", code=3).stderr
+
+
+def test_a_shell_reads_its_own_files_at_once_when_the_mirror_falls_silent(make_cluster, tmp_path):
+    trial = Trial(make_cluster(mirrors=1), tmp_path)
+
+    def seconds():
+        began = time.monotonic()
+        trial.run("bash", "-c", "for i in $(seq 150); do echo $$ $i >f; read it <f; done")
+        return time.monotonic() - began
+
+    with trial.stack:
+        trial.start_agent()
+        usual = seconds()
+        trial.cluster.pause("mirror-0")
+        silent = seconds()
+        trial.cluster.resume("mirror-0")
+    assert silent < usual + 30, f"it took {silent:.0f} s, and {usual:.0f} s with the mirror"

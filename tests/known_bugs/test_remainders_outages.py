@@ -2,7 +2,6 @@
 
 import shutil
 import sys
-import time
 
 import pytest
 
@@ -10,7 +9,6 @@ from tests.installers.test_not_known import lay, trial
 from tests.installers.test_other_sites import has_run, maker
 from tests.support.known_bugs import expect_fixed
 from tests.support.nodes import Js
-from tests.support.paths import Trial
 from tests.support.pythons import sha256
 
 __all__ = ["maker", "trial"]
@@ -123,21 +121,3 @@ def test_a_commands_own_file_is_read_although_an_answer_had_the_same_bytes(trial
     assert "own ok" in trial.run("bash", "-c", own("first")).stdout
     result = trial.run("bash", "-c", f"curl -fsS {maker}/health | cat; {own('status')}", code=None)
     expect_fixed("own ok" in result.stdout, result.output)
-
-
-@pytest.mark.known_bug("run-silent-mirror-slows-shells-own-files")
-def test_a_shell_reads_its_own_files_at_once_when_the_mirror_falls_silent(make_cluster, tmp_path):
-    trial = Trial(make_cluster(mirrors=1), tmp_path)
-
-    def seconds():
-        began = time.monotonic()
-        trial.run("bash", "-c", "for i in $(seq 20); do echo $$ $i >f; read it <f; done", code=None)
-        return time.monotonic() - began
-
-    with trial.stack:
-        trial.start_agent()
-        usual = seconds()
-        trial.cluster.pause("mirror-0")
-        silent = seconds()
-        trial.cluster.resume("mirror-0")
-    expect_fixed(silent < usual + 8, f"it took {silent:.0f} s, and {usual:.0f} s with the mirror")

@@ -24,7 +24,9 @@ _BUSY = 0.25  # the share of a wait that the agent has lost, from which a timeou
 
 
 class Patience:
-    def __init__(self, client: Client, max_age: float) -> None:
+    def __init__(self, client: Client, max_age: float, *, is_brief: bool = False) -> None:
+        """One that `is_brief` is for what goes on without a verdict anyway, and may come often."""
+        self._is_brief = is_brief
         self._client, self._rest = client, max_age / 3
         self._failed_at, self._heard_by_then = -math.inf, object()
         self._probe: asyncio.Task[None] | None = None
@@ -53,6 +55,8 @@ class Patience:
     async def _until_silence(self, task: asyncio.Future[T], to_install: bool) -> float:
         """Or until it ends. Gives the seconds for which the agent was free meanwhile."""
         free, silence, heard = 0.0, 0.0, self._heard()
+        if self._is_brief and self._has_just_failed():
+            self._ask_for_a_word()
         while not task.done() and silence < (limit := self._limit(to_install)):
             if self._is_fresh() and (silence >= _BEFORE_PROBE or (silence and limit == _AGAIN)):
                 self._ask_for_a_word()
@@ -63,6 +67,8 @@ class Patience:
         return free
 
     def _limit(self, to_install: bool) -> float:
+        if self._is_brief:
+            return 0 if self._has_just_failed() else _FOR_A_BEAT
         if self._is_fresh():  # what needs no mirror is answered even while none can be reached
             return math.inf if to_install else _AGAIN if self._has_just_failed() else _FOR_PROOFS
         return 0 if self._has_just_failed() else _FOR_A_BEAT if self._client.head else _FIRST_LOOK

@@ -93,10 +93,13 @@ class Verdicts:
         self.record, self._found = b"", dict[Pin, Refusal | None]()  # all as of that, or later
         self._found_since, self._asker, self._answered_at = 0, "", 0
         self._patience = Patience(service.client, service.config.max_age)
+        self._brief = Patience(service.client, service.config.max_age, is_brief=True)
         self.unjudged = unjudged_in(service.home)
         self._settling: asyncio.Task[None] | None = None
 
-    async def on(self, pins: Sequence[Pin], install: int | None, since: int) -> Stops | NotKnown:
+    async def on(
+        self, pins: Sequence[Pin], install: int | None, since: int, *, briefly: bool = False
+    ) -> Stops | NotKnown:
         """The stopped ones. In an outage it ends soon, unless it is for an install.
 
         No verdict is from before `since`, as files are dated, unless the catalog is unchanged.
@@ -105,7 +108,7 @@ class Verdicts:
             return {}
         try:
             with installs.part_of(install or installs.NO_INSTALL):
-                stopped = await self._patience.wait_for(
+                stopped = await (self._brief if briefly else self._patience).wait_for(
                     lambda: self._stopped(pins, since), to_install=bool(install)
                 )
         except (KeelError, TimeoutError) as error:
