@@ -1,5 +1,5 @@
 # run-outage-runs-download-as-module
 
-The gate asks about a new file only when it is started or a shell opens it (`_may_read_written`). And `_is_data` exempts a file by its name, also where it is started.
+**[Narrowed](../bugs/run-outage-runs-download-as-module.md)** to readers that the gate cannot tell from those of data. Denying a download to every reader would stop the scripts that only fetch and read data in an outage.
 
-The tester proposed to apply `_is_data` only to a shell's reads, and to deny an unjudged download that is named like code, or starts with `#!`, to every reader but cp, tar and their like. That was not tried.
+By the code, `cat FILE | sh` also passes if cat opens the file before that shell has started. That was not seen.

@@ -134,6 +134,30 @@ def test_in_an_outage_a_shell_kills_no_program_for_reading_its_own_fixture(trial
     assert "stale" in result.stderr and (trial.project / "o/node_modules/dep/index.js").exists()
 
 
+def test_in_an_outage_a_download_is_not_loaded_as_a_module(trial, maker):
+    pages = {"m.py": "print('it ran')", "m.js": "console.log('it ran')", "d.json": "[1]"}
+    for name, text in (pages | {"s.txt": "#!/bin/sh\necho it ran\n"}).items():
+        (trial.dist / name).write_text(text)
+    trial.start_agent()
+    trial.go_stale()
+    python = sys.executable
+    uses = {
+        "m.py": f"{python} -m m",
+        "m.js": """node -e 'require("./m.js")'""",
+        "s.txt": "chmod +x s.txt; ./s.txt",
+    }
+    for name, use in uses.items():
+        for line in (f"curl -fsSO {maker}/{name}; {use}", use):
+            assert "it ran" not in trial.run("sh", "-ec", line, code=4).stdout, line
+    ordinary = f"""curl -fsSO {maker}/d.json; {python} -m json.tool --compact d.json; cat m.py
+        echo 'print(2)' >own.py; {python} -c 'import own'"""
+    assert trial.run("sh", "-ec", ordinary).stdout == "[1]\nprint('it ran')2\n"
+    end_outage(trial)
+    trial.cluster.revoke(f"sha256:{sha256(trial.dist / 'm.js')}", reason=REASON)
+    assert trial.run("sh", "-ec", uses["m.py"]).stdout == "it ran\n"
+    assert REASON in trial.run("sh", "-ec", uses["m.js"], code=3).stderr
+
+
 def test_in_an_outage_own_files_are_not_taken_for_downloads(trial, maker):
     (trial.dist / "long").write_text("x" * 2_000_000)
     (trial.dist / "health").write_text("ok\n")
@@ -179,6 +203,10 @@ def test_in_an_outage_downloads_are_kept_and_read_but_do_not_run(trial, maker):
         "curl -fsS -o f {url}/{own}; sh f",
         "curl -fsS -o f {url}/{own}; . ./f",
         "curl -fsS -o f {url}/{own}; cp f g; sh < g",
+        "curl -fsS -o f {url}/{own}; bash -o pipefail -c "
+        "'(echo touch up; until [ -e up ]; do sleep .1; done; cat f) | sh'",
+        "curl -fsS -o f.txt {url}/{own}; sh f.txt",
+        "curl -fsS -o f.txt {url}/{own}; sh -e < f.txt",
         "{fetch} {url}/{own} f; sh f",
         "{fetch} {plain}/{own} f; sh f",
         "{fetch} {url}/{own}.packed f; tar xf f; sh tool",

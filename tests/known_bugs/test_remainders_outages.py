@@ -49,13 +49,10 @@ def test_a_download_that_is_evaluated_or_passes_the_proxy_does_not_run(trial, ma
 
 
 @pytest.mark.known_bug("run-outage-runs-download-as-module")
-def test_a_saved_download_is_not_imported_piped_or_run_under_the_name_of_data(trial, maker):
+def test_a_saved_download_does_not_reach_a_shell_through_a_filter(trial, maker):
     trial.env["SITE"] = maker
     expect_no_download_to_run(
-        trial,
-        ("print('{}')\n#", f"curl -fsS -o m.py $url; {sys.executable} -c 'import m'"),
-        ("#!/bin/sh\necho {}\n#", "curl -fsS -o f $url; cat f | sh"),
-        ("#!/bin/sh\necho {}\n#", "curl -fsS -o f.txt $url; sh f.txt"),
+        trial, ("#!/bin/sh\necho {}\n#", "curl -fsS -o f $url; sed '' f | sh")
     )
 
 

@@ -104,6 +104,7 @@ class GateJudge:
         self._moved_away: dict[str, tuple[int, int]] = {}  # see `_is_put_back`
         self._new_since = outputs.earliest_unjudged(home, self._first.since)
         table.ask_about_files_since(self._new_since)
+        self._outputs.heed_notes(home)
 
     def level_is_clean(self, folder: str) -> bool | None:
         if marks.is_in_metadata(folder):
@@ -201,6 +202,7 @@ class GateJudge:
         setters.follow(program, words, pid)
         self._copiers.follow(program, pid)
         self._outputs.settle(pid)  # so that a download is known as one
+        self._outputs.heed_notes(self._home)
         if not self._may_run_written(program, words, pid):
             return False
         if not (program.endswith(SPAWNER) or self._may_build_on(self._builds.above(pid), pid)):
@@ -297,7 +299,8 @@ class GateJudge:
         downloads, texts = self._outputs, []
         if downloads.has_downloaded:
             texts = outputs.inline_code(program, words, pid, downloads.has_unjudged_stream)
-        return self._may_run(paths, {"scripts": texts} if texts else {}, pid)
+        more: Message = {"started": outputs.started_files(program, words, pid)} if paths else {}
+        return self._may_run(paths, more | ({"scripts": texts} if texts else {}), pid)
 
     def _may_run(self, paths: list[str], more: Message, pid: int) -> bool:
         allowed, above = self._archives, self._commands_above(pid)
@@ -341,6 +344,7 @@ class GateJudge:
         command = [self._first, *above][-1]
         saved = {"written": files, "named": named, "saved since": since}
         answer = self._ask({"built": files} if kind == outputs.BUILD else saved, command)
+        self._outputs.heed_notes(self._home)
         for stop in map(Stop, answer.get("stops", ())):
             self._deny(stop, pid)
             command.kept += _take_out(stop, command.since, self._home)
@@ -457,9 +461,12 @@ class GateJudge:
         is_script = (
             status.st_ctime_ns >= self._new_since and status.st_size < outputs.LARGEST_SCRIPT
         )
-        if not (is_script and status.st_size and outputs.is_shell(pid)):
+        if not (is_script and status.st_size):
             return True
-        return self._may_run([path], {"read by shell": True}, pid)
+        if outputs.is_shell(pid):
+            return self._may_run([path], {"read by shell": True}, pid)
+        may_run = self._outputs.has_unjudged_files and outputs.may_load(path, pid)
+        return not may_run or self._may_run([path], {"started": [path], "loaded": True}, pid)
 
     def _is_allowed_archive(self, path: str, fd: int, pid: int) -> bool:
         self._outputs.settle(pid, with_running_builds=path.endswith(outputs.PACKAGES))

@@ -40,6 +40,8 @@ _INTERPRETERS = (
     "php",
     "lua",
 )
+_MODULES = ".py", ".pyc", ".js", ".mjs", ".cjs", ".ts", ".so", ".node", ".pl", ".pm", ".rb", ".php"
+_FLAGS = "euxvIBS"  # options of shells and of Python that take no value
 LARGEST_SCRIPT = 16 << 20  # bytes, of a file that may as well be a program's data
 _OPTION = "-", "+"
 _LEADING = *SHELLS, "run"  # the words after which BusyBox, Bun and Deno name a script
@@ -103,7 +105,14 @@ class Outputs:
     def __init__(self) -> None:
         self._writers, self._settling = dict[int, _Writer](), _thread.allocate_lock()
         self._switching, self.has_downloaded = _thread.allocate_lock(), False
-        self.has_unjudged_stream = False
+        self.has_unjudged_stream = self.has_unjudged_files = False
+
+    def heed_notes(self, home: str) -> None:
+        """While a saved download has had no verdict, the gate hears of each new file's reader."""
+        with self._switching:
+            if (has_any := bool(_times_of_notes(home))) != self.has_unjudged_files:
+                self.has_unjudged_files = has_any
+                table.tell_all((self, UNJUDGED), has_any)
 
     def follow(self, kind: str, words: list[str], pid: int, tell: Tell) -> None:
         """A program that is about to start."""
@@ -152,11 +161,15 @@ def kind_of(program: str, words: list[str]) -> str:
 
 def earliest_unjudged(home: str, since: int) -> int:
     """That time, or an earlier one since which downloads were saved that have had no verdict."""
+    return min([since, *_times_of_notes(home)])
+
+
+def _times_of_notes(home: str) -> list[int]:
     try:
         names = [it for it in os.listdir(f"{home}/{UNJUDGED}") if it.endswith(OF_DOWNLOADS)]
     except OSError:
-        return since
-    return min([since, *(int(it.partition("-")[0]) for it in names if it[0].isdecimal())])
+        return []
+    return [int(it.partition("-")[0]) for it in names if it[0].isdecimal()]
 
 
 def written_code(program: str, words: list[str], pid: int, since: int) -> list[str]:
@@ -170,8 +183,9 @@ def written_code(program: str, words: list[str], pid: int, since: int) -> list[s
         if not (word.startswith(_OPTION) or words[at].startswith(_OPTION) or word in _LEADING):
             break
     paths = [os.path.join(f"{own}/cwd", it) for it in scripts if it]
+    options = [it for it in words if it != "-e" or _plain_name(program) not in SHELLS]
     has_program = (
-        any(map(_precedes_code, words)) or "-m" in words or any(map(os.path.isfile, paths))
+        any(map(_precedes_code, options)) or "-m" in words or any(map(os.path.isfile, paths))
     )
     reads_code = is_interpreter and (not has_program or "-s" in words or "-" in words[1:2])
     for at, path in enumerate([program, *paths, *[f"{own}/fd/0"] * reads_code]):
@@ -187,6 +201,34 @@ def written_code(program: str, words: list[str], pid: int, since: int) -> list[s
         except OSError:  # it is no file
             continue
     return found
+
+
+def started_files(program: str, words: list[str], pid: int) -> list[str]:
+    """Those of `written_code` that are sure to run, whatever their names."""
+    found, name = [program], _plain_name(program)
+    if name in _INTERPRETERS:
+        others = [it for it in words[1:] if it and not (it[0] == "-" and not it[1:].strip(_FLAGS))]
+        if not others:
+            found.append(f"/proc/{pid}/fd/0")
+        elif not others[0].startswith(_OPTION):
+            found.append(os.path.join(f"/proc/{pid}/cwd", others[0]))
+    try:
+        return [*map(os.path.realpath, found)]
+    except OSError:  # it has been killed
+        return []
+
+
+def may_load(path: str, pid: int) -> bool:
+    """Whether a program that is no shell reads that file as a module, or passes it to a shell."""
+    try:
+        name = _plain_name(os.readlink(f"/proc/{pid}/exe"))
+    except OSError:
+        return False
+    if name != "cat":
+        return name in _INTERPRETERS and path.endswith(_MODULES)
+    from keelmirror.gate.pipes import feeds_code
+
+    return feeds_code(pid)
 
 
 def is_shell(pid: int) -> bool:

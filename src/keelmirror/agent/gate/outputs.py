@@ -44,7 +44,12 @@ async def judge_written(verdicts: Verdicts, question: Message) -> Message:
     a download may be kept and read but not run, and a command's own work runs.
     """
     files = await asyncio.to_thread(list, _hashed(question["written"]))
-    holdings, code = [*files], [it for it in files if not _is_data(it.path)]
+    if question.get("loaded"):  # a program may load thousands, so only a noted one is asked about
+        verdicts.unjudged.notes()
+        if not (files := [it for it in files if verdicts.unjudged.has_download(it.pins[0])]):
+            return {"stops": [], "unchecked": True, "record": verdicts.record}
+    started = {*map(Path, question.get("started", ()))}
+    holdings, code = [*files], [it for it in files if it.path in started or not _is_data(it.path)]
     if question.get("read by shell"):
         code = [it for it in code if not _is_value(it.path)]
     for text, is_code in question.get("scripts", ()):
