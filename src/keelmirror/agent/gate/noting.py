@@ -93,12 +93,10 @@ def note_batch(pins: Iterable[Pin], *, are_locked: bool) -> None:
 
 
 class NotedVerdicts(Verdicts):
-    async def on(
-        self, pins: Sequence[Pin], install: int | None, since: int, *, briefly: bool = False
-    ) -> Stops | NotKnown:
+    async def on(self, pins: Sequence[Pin], install: int | None, since: int) -> Stops | NotKnown:
         if (asking := _asking.get()) and "installs" in asking.question:
             asking.command.report.judged.append(pins)
-        verdict = await super().on(pins, install, since, briefly=briefly)
+        verdict = await super().on(pins, install, since)
         if asking:
             report = asking.command.report
             (report.stopped if asking.is_at_end else report.denied).update(stops_in(verdict))

@@ -64,9 +64,10 @@ async def judge_written(verdicts: Verdicts, question: Message) -> Message:
         others = _programs_beside(question["written"][0], question["since"])
         pins += (it.pins[0] for it in await asyncio.to_thread(list, _hashed(others)))
     new = [it for it in code if is_download(verdicts, it.path, it.pins[0].digests[0], question)]
-    is_own = bool(question.get("read by shell")) and not new
-    early = verdicts.at_once(pins) if is_own else None
-    verdict = early or await verdicts.on(pins, None, question["since"], briefly=is_own)
+    if question.get("read by shell") and not new:
+        verdict = await verdicts.briefly_on(pins, question["since"])
+    else:
+        verdict = await verdicts.on(pins, None, question["since"])
     stops = [
         told_stop(refusal, it) | {"place": str(it.path)}
         for it in holdings

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
@@ -27,6 +28,7 @@ from keelmirror.trust.restrictions import name_of
 _TO_CATCH_UP = _FOR_A_FACT = _BETWEEN_SETTLINGS = 10.0  # seconds
 _REMEMBERED = 200_000
 _KEPT = 5 * 10**9  # ns
+_is_brief = ContextVar("is_brief", default=False)
 OFFLINE = Refusal(
     "any install",
     Cause.STALE,
@@ -97,18 +99,17 @@ class Verdicts:
         self.unjudged = unjudged_in(service.home)
         self._settling: asyncio.Task[None] | None = None
 
-    async def on(
-        self, pins: Sequence[Pin], install: int | None, since: int, *, briefly: bool = False
-    ) -> Stops | NotKnown:
+    async def on(self, pins: Sequence[Pin], install: int | None, since: int) -> Stops | NotKnown:
         """The stopped ones. In an outage it ends soon, unless it is for an install.
 
         No verdict is from before `since`, as files are dated, unless the catalog is unchanged.
         """
         if not pins:
             return {}
+        patience = self._brief if _is_brief.get() and not install else self._patience
         try:
             with installs.part_of(install or installs.NO_INSTALL):
-                stopped = await (self._brief if briefly else self._patience).wait_for(
+                stopped = await patience.wait_for(
                     lambda: self._stopped(pins, since), to_install=bool(install)
                 )
         except (KeelError, TimeoutError) as error:
@@ -119,6 +120,14 @@ class Verdicts:
         if (not self._settling or self._settling.done()) and self.unjudged.notes():
             self._settling = asyncio.create_task(self._settle())
         return stopped
+
+    async def briefly_on(self, pins: Sequence[Pin], since: int) -> Stops | NotKnown:
+        """For what goes on without a verdict anyway."""
+        token = _is_brief.set(True)
+        try:
+            return self.at_once(pins) or await self.on(pins, None, since)
+        finally:
+            _is_brief.reset(token)
 
     def at_once(self, pins: Sequence[Pin]) -> NotKnown | None:
         """The answer without a fresh beat, for what is not worth the wait for one."""
