@@ -42,4 +42,5 @@ We had looked only at the catalog. The log runs out first: it keeps up to 64 MB 
 ## What is left
 
 - The leader's own work is limited by its steps, and not undone if it turns out larger. One such step can change 2,000 files.
+- While room is short, work that can wait does: storing pending revocations, migrations, and the placeholders of a new restriction.
 - A disk that something else fills between a report and the entry still takes its replica out.

@@ -1,7 +1,8 @@
 # restore-refused-where-backup-fits
 
 - **Found by:** an independent tester
-- **How it showed:** A restore onto the disk that the backup came from, which had been 96% full, failed for lack of space.
-- **Cause:** A restore and the repair of missing blobs keep the reserve that is meant to stop new files.
-- **Fix:** None yet. It is [open](../open/restore-refused-where-backup-fits.md).
-- **Test:** tests/known_bugs/test_remainders.py::test_a_backup_is_restored_to_the_nearly_full_disk_that_it_came_from, which is expected to fail
+- **How it showed:** A backup did not restore onto the 96% full disk that it had come from. It came with [the check for room](../room-for-an-entry.md).
+- **Cause:** Restores, repairs and backups kept the share of the disk that uploads leave for revocations.
+- **Fix:** Only a running replica keeps it.
+- **Test:** tests/faults/test_full_replicas.py::test_a_backup_may_take_the_share_that_uploads_leave
+- **Cost:** A replica that returns with an empty disk still stops copying at that share, and `keel status` says that it lacks files.

@@ -83,6 +83,15 @@ def test_150000_digests_with_any_reason_fit_into_what_uploads_leave():
     assert Headroom(RESERVE_BYTES, RESERVE_BYTES, 1 << 40).fits(*deferral.size())
 
 
+def test_a_backup_may_take_the_share_that_uploads_leave(make_cluster, small_disk, tmp_path):
+    """A restore writes its files in the same way."""
+    cluster = make_cluster(mirrors=1)
+    authority.publish(cluster, [authority.upload("big", size=(57 << 20) + (1 << 19))])
+    cluster.prefixes["keeper"] = small_disk(tmp_path / "backups").prefix
+    config = cluster.deployment.node_file("authority-0")
+    cluster.keel("backup", tmp_path / "backups/last", "--config", config, home="keeper")
+
+
 def test_files_leave_a_share_of_each_replicas_disk(make_cluster, small_disk):
     """Only the followers' disks are small, so the leader's own room says nothing."""
     cluster = make_cluster(authorities=3, mirrors=1, max_age=30)

@@ -12,7 +12,7 @@ import lmdb
 import msgspec
 from aiohttp import web
 
-from keelmirror.authority.blobs.origin import OriginStore
+from keelmirror.authority.blobs.origin import RESERVE_BYTES, OriginStore
 from keelmirror.authority.bundlers import serve_bundlers
 from keelmirror.authority.joined_mirrors import Registrar
 from keelmirror.authority.misdated import keep_noting_misdated
@@ -128,6 +128,7 @@ class Authority:
         self.dialback = dialback
         self.guard = HistoryCheck(member, partial(self.links.broadcast, links.GUARD))
         self.origin = OriginStore(catalog_writer, Path(config.dir), config.stores)
+        self.origin.store.reserve = RESERVE_BYTES
         self.copier = Copier(self.origin, caller, settings, member.status)
         peers = [config.authorities[peer].url for peer in settings.peers]
         self.inventory = BlobInventory(
