@@ -7,3 +7,4 @@
 - **Test:** tests/installers/test_copies_in_outages.py
 - **Cost:** Two appended lines for each such program, and an unlink for each verdict. The log is not synced.
 - **Left:** Copiers are known by their names. A Python or Node program that writes over a package is not logged.
+- **Status:** Only narrowed. [Still open](../open/run-outage-copy-is-not-noted.md): other programs that write over a package.

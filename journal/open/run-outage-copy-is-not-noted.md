@@ -1,6 +1,5 @@
 # run-outage-copy-is-not-noted
 
-At a command's end, a package is noted as unjudged only if the command has made its folder or has used it. One that is written over an older one is neither, so the next command takes it for installed code.
-The tester also saw a copy run that was a `keel setup` shell's last step, since the shell's end does not wait for the note. The test does not cover that.
+[Narrowed](../bugs/run-outage-copy-is-not-noted.md): what cp, tar, git and their like write over a package now counts as new. The gate knows those by their names, so another program's writes are not logged. The test shows it with Python's `tarfile`.
 
-The tester proposed to note each package whose description is newer than the command, or to keep the outage's start on disk and compare with that. Neither was tried.
+Noting a package whenever a file in it is opened for writing would end it. That was not tried.

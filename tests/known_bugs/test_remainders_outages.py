@@ -1,6 +1,5 @@
 """Open bugs of `keel run` on a machine that can get no verdict."""
 
-import shutil
 import sys
 
 import pytest
@@ -98,14 +97,14 @@ def test_what_is_copied_over_a_package_does_not_run_after_chown(trial, saved):
 
 
 @pytest.mark.known_bug("run-outage-copy-is-not-noted")
-def test_what_is_copied_over_a_package_does_not_run_in_the_next_command(trial, saved):
-    def copy_then_load(project):
-        trial.run("sh", "-ec", f"cp -r {saved} .; /bin/true", cwd=project, code=None)
+def test_what_python_unpacks_over_a_package_does_not_run_in_the_next_command(trial, saved):
+    def copy_then_load(project, copy):
+        trial.run("sh", "-ec", f"{copy}; /bin/true", cwd=project, code=None)
         return trial.run("sh", "-ec", loading(trial.name), cwd=project, code=None)
 
-    shutil.rmtree(trial.project / "a/node_modules")
-    assert "it ran" not in copy_then_load(trial.project / "a").stdout
-    result = copy_then_load(trial.project / "b")
+    assert "it ran" not in copy_then_load(trial.project / "a", f"cp -r {saved} .").stdout
+    trial.plain("tar", "-C", saved.parent, "-cf", "b/cache.tar", "node_modules")
+    result = copy_then_load(trial.project / "b", f"{sys.executable} -m tarfile -e cache.tar")
     expect_fixed("it ran" not in result.stdout, result.output)
 
 
