@@ -4,7 +4,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.install.test_build_hooks import it, running, upstream
 from tests.install.test_failures import WAITS
 from tests.installers.conftest import trial
 from tests.support.cluster import eventually
@@ -12,10 +11,10 @@ from tests.support.installing import lock
 from tests.support.known_bugs import expect_fixed
 from tests.support.nodes import Js
 from tests.support.operating import token
-from tests.support.packages import npm_tarball, wheel
+from tests.support.packages import npm_tarball
 from tests.support.reports import answer, install
 
-__all__ = ["it", "running", "trial", "upstream"]
+__all__ = ["trial"]
 
 
 def expect_to_be_named(cluster, target, machine):
@@ -25,16 +24,14 @@ def expect_to_be_named(cluster, target, machine):
 
 
 @pytest.mark.known_bug("who-misses-build-requirement-and-ungated-tool")
-def test_a_machine_that_has_built_with_a_cached_package_is_named(it):
-    it.publish(wheel(it.dist, it.name))
-    it.lock_project(requires=[it.name])
-    it.run("uv", "sync", env={"KEEL_MACHINE": "first"})  # so that its downloads leave no gap
+def test_a_machine_that_has_run_a_cached_tool_without_a_gate_is_named(trial):
+    files = {"say.js": "#!/usr/bin/env node\nconsole.log('it has run')"}
+    trial.publish(npm_tarball(trial.dist, trial.name, files=files, fields={"bin": "say.js"}))
     for machine in ("first", "second"):
-        it.plain("rm", "-rf", it.venv)
-        it.keel("install", env={"KEEL_MACHINE": machine})
-        assert f"{it.name}-1.0" in it.had("app")
-    it.keel("agent", "--stop")
-    expect_to_be_named(it.cluster, f"pkg:pypi/{it.name}", "second")
+        words = "run", "--no-gate", "--", "npm", "exec", "--yes", f"{trial.name}@1.0.0"
+        assert "it has run" in trial.keel(*words, env={"KEEL_MACHINE": machine}).stdout
+    trial.keel("agent", "--stop")
+    expect_to_be_named(trial.cluster, f"pkg:npm/{trial.name}", "second")
 
 
 @pytest.mark.known_bug("who-misses-script-run-before-revocation")

@@ -34,7 +34,8 @@ from keelmirror.wire.installs import (
 from keelmirror.wire.messages import MAX_BATCH
 
 T = TypeVar("T")
-_Fetch = tuple[str, Target, bytes]  # a machine, and the name and digest of a file that it was sent
+# A machine and its token, and the name and digest of a file that it was sent.
+_Fetch = tuple[str, str, Target, bytes]
 NAMED = 10
 DATING_MS = 2000  # a beat that is dated later than this after a stop's second is not the stop's
 
@@ -193,22 +194,23 @@ def _unreported(
     fetched: set[_Fetch], answers: Mapping[Peer, InstallMatches], wanted: Sequence[Wanted]
 ) -> dict[str, list[str]]:
     """A download is accounted for by that machine's report of its release, or of the same target
-    under another name.
+    under another name. Machines may share a name, so the token must be the same too.
     """
-    releases, renamed = set[tuple[str, bytes]](), set[tuple[str, bytes]]()
+    releases, renamed = set[tuple[str, str, bytes]](), set[tuple[str, str, bytes]]()
     targets = [parse_target(it.target) for it in wanted]
     for answer in answers.values():
         named = [(_reported(name), [targets[at] for at in its]) for name, its in answer.found]
         for match in (it for it in answer.matches if not it.is_refusal):
+            sender = match.machine, match.token
             for release, its in map(named.__getitem__, match.found):
                 others = (it for it in its if not release or it.whole != release.whole)
-                renamed.update((match.machine, it.prefix) for it in others)
-                releases.update([(match.machine, release.prefix)] if release else ())
+                renamed.update((*sender, it.prefix) for it in others)
+                releases.update([(*sender, release.prefix)] if release else ())
     found = defaultdict[str, set[str]](set)
-    for machine, file, digest in fetched:
+    for machine, token, file, digest in fetched:
         ways = file, file.release, file.whole, Target(digest=digest)
-        if (machine, file.release.prefix) not in releases and not any(
-            (machine, it.prefix) in renamed for it in ways
+        if (machine, token, file.release.prefix) not in releases and not any(
+            (machine, token, it.prefix) in renamed for it in ways
         ):
             found[machine].add(str(file.release if file.project else file))
     return {machine: sorted(found[machine]) for machine in sorted(found)}
@@ -330,6 +332,7 @@ async def _fetchers(
             fetched.update(
                 (
                     it.machine or it.address,
+                    it.token,
                     files.get(it.digest) or Target(digest=it.digest),
                     it.digest,
                 )

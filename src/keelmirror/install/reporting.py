@@ -16,8 +16,10 @@ from keelmirror.wire.installs import Package, Report
 
 
 def packages_of(installed: Installed) -> list[Package]:
-    """All that its trees have: what it has laid, and what was in place."""
+    """All that its trees have: what it has laid, and what was in place. And what built them."""
     found = [package_of(it, it.digest) for it in installed.files]
+    laid = {name for name, _ in found}
+    found += (it for it in dict.fromkeys(map(package_of, installed.used)) if it[0] not in laid)
     pins = (pin for it in installed.staying for pin in it.pins)
     return found + [package_of(it.release, digest) for it in pins for digest in it.digests or [b""]]
 

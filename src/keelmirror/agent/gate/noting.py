@@ -87,7 +87,8 @@ def note_batch(pins: Iterable[Pin], *, are_locked: bool) -> None:
     if asking := _asking.get():
         command, report = asking.command, asking.command.report
         if are_locked:
-            report.taken.update(pins)
+            report.taken.update(locked := [*pins])
+            report.allowed.update(locked)
         elif command.installs or report.runs_tool:
             report.unsure.update(pins)
 
@@ -100,4 +101,8 @@ class NotedVerdicts(Verdicts):
         if asking:
             report = asking.command.report
             (report.stopped if asking.is_at_end else report.denied).update(stops_in(verdict))
+            if report.taken and not (asking.is_at_end or isinstance(verdict, NotKnown)):
+                stopped = {it.release for it in verdict}
+                taken = report.taken.intersection(pins)
+                report.allowed.update(it for it in taken if it.release not in stopped)
         return verdict

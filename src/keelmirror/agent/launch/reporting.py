@@ -150,6 +150,12 @@ class RunReporter:
         found = {it for it in found if it[1] or it[0] not in exact}
         found = {it for it in found if it[0] not in unwanted} if stopped else found
         names = {name for name, _ in found}
+        # Its code may have run before the stop came, so it is both installed and refused.
+        allowed = {
+            package_of(it.release, each) for it in [*report.allowed] for each in _digests(it)
+        }
+        found.update(it for it in allowed if it[0] not in names)
+        names = {name for name, _ in found}
         unsure = {package_of(it.release) for it in (*report.unsure.copy(), *_artifacts(jars))}
         return _Found(found, {it for it in unsure if it[0] not in names}, whole)
 

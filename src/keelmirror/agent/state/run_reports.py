@@ -21,6 +21,7 @@ class RunReport:
         default_factory=dict
     )  # its installs' trees, and ecosystems
     taken: set[Pin] = field(default_factory=set)  # from a cache, or laid and perhaps gone again
+    allowed: set[Pin] = field(default_factory=set)  # of those, which no later stop takes back
     unsure: set[Pin] = field(default_factory=set)  # cleared in a batch of all that a cache has
     stopped: set[Pin] = field(default_factory=set)  # among all those
     denied: set[Pin] = field(default_factory=set)  # that the gate did not let it take
