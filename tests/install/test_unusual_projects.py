@@ -393,6 +393,11 @@ def test_without_scripts_what_a_local_package_needs_is_judged(it, line):
     it.revoke()
     assert "revoked" in it.keel("install", "-r", "requirements.txt", NO_SCRIPTS, code=3).stderr
     it.require(line, f"{it.name}==2.0.0")
+    if line == "-e .":  # pip has built it with the revoked package at hand
+        said = it.keel("install", "-r", "requirements.txt", NO_SCRIPTS, code=3).stderr
+        assert "may have been built with it" in said
+        it.lock_editable(f"{it.name}<3")
+        it.keel("install", "-r", "requirements.txt")
     it.keel("install", "-r", "requirements.txt", NO_SCRIPTS)
 
 

@@ -399,6 +399,8 @@ def test_the_settings_in_an_archive_hold_for_its_packages(site, it, files, is_pu
         for path, text in files.items()
     }
     (it.project / "layer.tar.gz").write_bytes(tar_bytes(members))
+    if is_public:  # an installed name that upstream's own list lacks is never sent
+        site.upstream.add_python(it.name, "1.0")
     it.keel("check", "layer.tar.gz", code=None if is_public else 1)
     assert any(it.name in path for path in site.upstream.hits) == is_public
 
