@@ -189,3 +189,21 @@ def test_podman_copies_nothing_revoked_from_a_registry_that_is_no_upstream(node,
             return node.host.podman(*words, input=steps, code=None)
 
         assert "mines coins" in copy(bad).stderr and copy(good).returncode == 0
+
+
+@pytest.mark.mounts
+@pytest.mark.parametrize("node", ["podman"], indirect=True)
+def test_podmans_wrapper_pulls_nothing_that_the_build_would_not(node, tmp_path):
+    node.set_up()
+    node.host.wraps = True
+    (policy := tmp_path / "policy.json").write_text('{"default": [{"type": "reject"}]}')
+    with docker_registry(tmp_path) as vendor:
+        node.push(source := f"127.0.0.1:{vendor.port}/good:1")
+
+        def builds(*options):
+            steps = f"FROM scratch\nCOPY --from={source} /text /text"
+            words = "build", "--tls-verify=false", *options, "-f", "-", tmp_path
+            return node.host.podman(*words, input=steps, code=None).returncode == 0
+
+        assert not builds("--pull=false") and not builds("--signature-policy", policy)
+        assert builds() and builds("--pull=false")

@@ -33,7 +33,7 @@ from tests.images.test_copies import recompressed
 from tests.images.test_page_references import search
 from tests.images.test_stops_of_copies import push
 from tests.support.cluster import eventually
-from tests.support.images import Repository, image, layer
+from tests.support.images import Repository, image, index, layer
 from tests.support.plans import ADMIN, Offline
 from tests.support.registry_gateway import issue_token
 
@@ -198,3 +198,18 @@ def test_who_finds_a_layers_fetches_by_its_diff_id(agent, repository):
         return [it for it in found["fetches"] if part.digest in it["package"]]
 
     eventually(fetched)
+
+
+def test_a_diff_id_stops_an_index_since_a_builder_with_a_cache_asks_for_no_more(
+    agent, new_repository
+):
+    app, part = new_repository(), layer()
+    bad, good = app.push(index(image(), index(image(part))), "v1"), app.push(index(image()), "v2")
+    agent.cluster.keel("hold", diff_id := f"sha256:{unpacked(part).hex()}", "-y", "--reason=coins")
+    agent.catch_up()
+    assert "coins" in app.refusal("manifests/v1") and app.served(good)
+    agent.cluster.keel("release", diff_id)
+    agent.catch_up()
+    assert app.served(bad)
+    agent.revoke(diff_id, reason="mines coins")
+    assert "mines coins" in app.refusal("manifests/v1") and app.served(good)

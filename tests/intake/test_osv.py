@@ -187,12 +187,22 @@ def test_every_way_to_name_a_package_reads_the_same(affected):
         ("pkg:docker/acme/app@v1?repository_url=gcr.io", "gcr.io/acme/app", "v1"),
         ("pkg:docker/ghcr.io/acme/app@v1", "ghcr.io/acme/app", "v1"),
         ("pkg:oci/app?repository_url=ghcr.io/acme/app&tag=v1", "ghcr.io/acme/app", "v1"),
-        (f"pkg:oci/acme/app@sha256%3A{'0' * 64}", "acme/app", f"sha256:{'0' * 64}"),
+        (f"pkg:oci/a.test/app@sha256%3A{'0' * 64}", "a.test/app", f"sha256:{'0' * 64}"),
+        ("pkg:docker/acme/app@v1?repository_url=hub.docker.com", "docker.io/acme/app", "v1"),
+        ("pkg:oci/app@v1?repository_url=hub.docker.com/r/acme/app", "docker.io/acme/app", "v1"),
+        ("pkg:oci/app@v1?repository_url=hub.docker.com/_/app", "docker.io/library/app", "v1"),
     ],
 )
 def test_a_record_names_an_image_by_its_package_url(purl, repository, version):
     read = read_affected({"package": {"purl": purl}})
     assert read.claims == (osv.Claim("oci", repository, (version,), ()),) and not read.flaw
+
+
+@pytest.mark.parametrize(
+    "purl", ["pkg:oci/app@v1", f"pkg:oci/acme/app@sha256:{'0' * 64}", "pkg:docker/acme/app"]
+)
+def test_a_record_that_may_hold_no_image_is_a_flaw(purl):
+    assert "/app" in read_affected({"package": {"purl": purl}}).flaw
 
 
 def test_a_record_about_what_no_advisory_holds_is_a_flaw():

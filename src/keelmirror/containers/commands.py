@@ -22,7 +22,8 @@ _SWITCHES = {"-D", "--debug", "--tls", "--tlsverify", "-r", "--remote", "--syslo
 _SWITCHES |= {"--transient-store", "-h", "--help", "-v", "--version"}
 _TRUE = "1", "t", "true"  # as Go reads a switch's value
 _BUILD = "build", "b"
-_PULL_OPTIONS = "--platform", "--os", "--arch", "--variant", "--authfile", "--creds", "--cert-dir"
+_PULL_OPTIONS = {"--platform", "--os", "--arch", "--variant", "--authfile", "--creds", "--cert-dir"}
+_PULL_OPTIONS |= {"--signature-policy", "--decryption-key"}
 _GROUPS = "image", "container", "builder", "buildx"
 _NO_CONTEXT = "-t", "--tag", "-f", "--file", "-o", "--output", "--target", "--build-arg"
 _BUILD_SWITCHES = {"-q", "--quiet", "--no-cache", "--pull", "--rm", "--force-rm", "--layers"}
@@ -71,7 +72,7 @@ class Command:
     def pull_unjudged(self) -> None:
         """What Podman's build would pull, since it asks some registries past the agent."""
         is_build = self._verb in _BUILD and self._names and self._is_podman()
-        if is_build and self._pull_policy() != "never" and not self.pull_ahead():
+        if is_build and not self._never_pulls() and not self.pull_ahead():
             self._pull([it for it in self._names if not self._inspect("image", [it])])
 
     def _pull(self, names: list[str]) -> None:
@@ -79,6 +80,12 @@ class Command:
         options += (it for it in self._words if it.startswith("--tls-verify"))
         for name in names:
             self._run("pull", "--quiet", *options, name)
+
+    def _never_pulls(self) -> bool:
+        """Before version 5, Podman takes `--pull=false` for pulling what is missing."""
+        if (policy := self._pull_policy()) in ("0", "f", "false"):
+            return not re.search(rb"version [0-4]\.", self._run("--version"))
+        return policy == "never"
 
     def _pull_policy(self) -> str:
         if self._is_on("--pull-never") or self._is_on("--pull-always"):

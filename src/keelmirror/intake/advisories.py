@@ -12,10 +12,10 @@ from prometheus_client import Counter
 from keelmirror.authority.replication.alarm import repaired_at
 from keelmirror.authority.rules.joining import is_outdated, joined, undated
 from keelmirror.authority.rules.upstream import advised, holds_of
-from keelmirror.ecosystems.linked import is_linked
+from keelmirror.ecosystems.linked import digest_in, is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError, Rejected
-from keelmirror.intake.advised_images import AdvisedImages
+from keelmirror.intake.advised_images import AdvisedImages, under_other_names
 from keelmirror.intake.assessments import changes
 from keelmirror.intake.feed_ids import FeedIds
 from keelmirror.intake.index import CatalogIndex
@@ -374,6 +374,10 @@ class Adviser:
         unsure = any(it.partial for it in records) or any(
             self._may_name_more(feed, name) for feed in self._records
         )
+        for stated in [op for project, op in wanted.items() if is_linked(project)]:
+            for op in under_other_names(self._catalog.view(), stated):
+                project = Target(op.ecosystem, op.project)
+                wanted[project] = joined(op, wanted[project]) if project in wanted else op
         for project in self._index.advised.get(name, ()):
             wanted.setdefault(project, Advise(project.ecosystem, project.project, name))
         dates = self._dates(name)
@@ -390,6 +394,7 @@ class Adviser:
                 op = replace(op, reserved=True)
             old = holds_of(leaf, name)
             if is_linked(project):
+                self._alert_of_tags(project, op)
                 op = self._images.by_digests(self._catalog.view(), op, old)
             elif leaf.source and not any(it.located for it in records):
                 op = self._namesakes.marked(op, leaf, old)
@@ -406,6 +411,17 @@ class Adviser:
                     op = self._bounded(reduce(joined, old, op), project)
             if is_stale or advised(leaf, op) != leaf:
                 yield project, op, old
+
+    def _alert_of_tags(self, project: Target, op: Advise) -> None:
+        tags = [it for it in op.versions if not digest_in(it)]
+        if tags and project in self._index.followed:
+            text = (
+                f"{op.id} names tags of {project}, and does not say which of their images it means."
+                " The last two of each are held, if they are known here: see `keel log"
+                f" {project}@TAG`, revoke those that are bad and release the others."
+                f" The tags: {' '.join(tags)}"
+            )
+            self._memory.alert(f"tags {op.id} {project}", text)
 
     def _dates(self, name: str) -> tuple[tuple[int, int], ...]:
         records = ((url, by_id.get(name)) for url, by_id in self._records.items())

@@ -20,7 +20,7 @@ from keelmirror.ecosystems.linked import is_linked
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.ecosystems.upstream import seconds_of
 from keelmirror.errors import KeelError
-from keelmirror.intake.advised_images import image_in
+from keelmirror.intake.advised_images import has_host, image_in
 from keelmirror.intake.severities import severity_of
 from keelmirror.verify.leaves import Hold, HoldSource, Packed, Range
 from keelmirror.verify.verdict import covers
@@ -308,6 +308,8 @@ def _advisory(record: _Record) -> Advisory:
             if is_linked(target) and any(map(_has_bounds, affected.ranges or ())):
                 flaws.append(f"tags have no order: revoke those of {target.whole} that it means")
                 affected.ranges = None
+            if is_linked(target) and not has_host(target.project):
+                flaws.append(f"{target.whole} names no registry: revoke the images that it means")
             _add_affected(ECOSYSTEMS[target.ecosystem], affected, versions, ranges, flaws)
         elif (purl := _PURL.match(str(package.purl).strip())) and purl[1].lower() == "generic":
             flaws.append(f"no advisory holds a plain file: revoke {purl[0][:300]}")

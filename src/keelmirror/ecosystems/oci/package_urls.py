@@ -7,7 +7,7 @@ from keelmirror.ecosystems.oci import OCI
 from keelmirror.ecosystems.targets import Target, parse_target
 from keelmirror.errors import KeelError
 
-_DOCKER_HUB = "docker.io", "index.docker.io", "registry-1.docker.io"
+_DOCKER_HUB = "docker.io", "index.docker.io", "registry-1.docker.io", "registry.hub.docker.com"
 
 
 def read_standard_url(text: str) -> Target | None:
@@ -29,6 +29,8 @@ def repository_at(url: str, name: str) -> str:
     if not f"/{place}".endswith(f"/{name}"):
         place = f"{place}/{name}".lstrip("/")
     host, _, path = place.partition("/")
+    if host == "hub.docker.com":  # its web pages
+        host, path = "docker.io", path.removeprefix("r/").removeprefix("_/")
     if host in _DOCKER_HUB:
         place = f"docker.io/{path if '/' in path else f'library/{path}'}"
     return OCI.normalize(place)

@@ -1,6 +1,7 @@
 """Answering pulls: manifests and blobs."""
 
 import asyncio
+from collections.abc import Iterable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 
@@ -16,7 +17,7 @@ from keelmirror.ecosystems.linked import (
     version_of,
 )
 from keelmirror.ecosystems.oci import OCI
-from keelmirror.ecosystems.oci.manifests import MAX_BYTES, read_config, read_manifest
+from keelmirror.ecosystems.oci.manifests import MAX_BYTES, BadManifest, read_config, read_manifest
 from keelmirror.ecosystems.targets import Target
 from keelmirror.errors import Cause, KeelError, Refusal, Refused
 from keelmirror.toolchains.oci.names import (
@@ -112,8 +113,36 @@ async def _manifest(exchange: Exchange, place: Repository, reference: str) -> we
                 await exchange.require(_with_digest(file))
             if exchange.request.method == "GET" or error.cause is Cause.REVOKED:
                 raise
+    await _judge_platforms(exchange, file, found.variants)
     exchange.watch_image(place.project, required_digest(reference), found.runnable, config)
     return web.Response(body=body, headers=headers)
+
+
+async def _judge_platforms(exchange: Exchange, index: Target, variants: Sequence[Blob]) -> None:
+    """A builder that has a platform in its cache asks only for the index. No upstream is asked:
+    a platform that is not admitted is judged when it is pulled.
+    """
+    waiting, seen, configs = {it.digest for it in variants}, set[bytes](), set[bytes]()
+    while level := waiting - seen:
+        seen |= level
+        for content in await _admitted(exchange, index, level, MANIFEST):
+            with suppress(BadManifest):
+                found = read_manifest(content)
+                waiting.update(it.digest for it in found.variants)
+                configs.update(it.digest for it in found.parts[:1] if found.kind is Kind.IMAGE)
+    if configs:
+        await _judge_layers(exchange, index, await _admitted(exchange, index, configs, BLOB))
+
+
+async def _admitted(
+    exchange: Exchange, project: Target, digests: Iterable[bytes], filename: str
+) -> list[bytes]:
+    """The bytes of those that are allowed, small and not lost. That counts as no fetch of them."""
+    files = [_with_digest(file_by_digest(project, it, filename)) for it in digests]
+    found = zip(files, await exchange.client.lookup(files, from_upstream=False), strict=True)
+    entries = (it for file, leaves in found for it in file.verdict(leaves).files)
+    blobs = [Blob(it.digest, it.size) for it in entries if it.size <= MAX_BYTES]
+    return [*(await exchange.client.blobs_ahead(blobs)).values()] if blobs else []
 
 
 async def _judged_config(exchange: Exchange, manifest: Target, config: Blob) -> bytes:
@@ -121,13 +150,17 @@ async def _judged_config(exchange: Exchange, manifest: Target, config: Blob) -> 
     if config.size > MAX_BYTES:
         return b""
     file = file_by_digest(manifest, config.digest, BLOB).with_digest(config.digest)
-    if found := read_config(content := await exchange.content(file)):
-        look_up = partial(exchange.client.lookup, from_upstream=False)
-        for stop, names in await stopped_layers(look_up, found.layers):
-            if is_among(f"{OCI.name}/{manifest.project}", names):
-                reason = f"{stop.reason} (in {stop.package}, when unpacked)"
-                raise Refused([stop._replace(package=str(manifest.release), reason=reason)])
+    await _judge_layers(exchange, manifest, [content := await exchange.content(file)])
     return content
+
+
+async def _judge_layers(exchange: Exchange, manifest: Target, configs: Iterable[bytes]) -> None:
+    layers = (it for found in map(read_config, configs) if found for it in found.layers)
+    look_up = partial(exchange.client.lookup, from_upstream=False)
+    for stop, names in await stopped_layers(look_up, layers):
+        if is_among(f"{OCI.name}/{manifest.project}", names):
+            reason = f"{stop.reason} (in {stop.package}, when unpacked)"
+            raise Refused([stop._replace(package=str(manifest.release), reason=reason)])
 
 
 async def _have_read(exchange: Exchange, file: Target) -> None:

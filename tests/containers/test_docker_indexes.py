@@ -1,4 +1,4 @@
-"""Open bugs of builds with Docker."""
+"""Builds with Docker from an image below an index."""
 
 import hashlib
 import json
@@ -8,10 +8,10 @@ import pytest
 
 from tests.containers.test_docker import node, site
 from tests.support.containers import DOCKER, runnable_image
-from tests.support.known_bugs import expect_fixed
 from tests.support.tools import SKOPEO
 
 __all__ = ["node", "site"]
+pytestmark = pytest.mark.xdist_group("docker")
 INDEX = "application/vnd.oci.image.index.v1+json"
 
 
@@ -32,7 +32,6 @@ def push_below_an_index(node):
     return name, layer
 
 
-@pytest.mark.known_bug("image-buildkit-cache-supplies-layer-below-an-index")
 @pytest.mark.mounts
 @pytest.mark.parametrize("node", ["overlay2"], indirect=True)
 def test_buildkits_cache_gives_no_revoked_layer_of_an_image_below_an_index(node):
@@ -52,4 +51,4 @@ def test_buildkits_cache_gives_no_revoked_layer_of_an_image_below_an_index(node)
     node.agent.revoke(layer, reason="mines coins")
     later = build("later")
     node.host.docker("pull", name, code=1)
-    expect_fixed(later.returncode, later.output)
+    assert later.returncode and "mines coins" in later.output, later.output
