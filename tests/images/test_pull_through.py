@@ -655,6 +655,22 @@ def test_a_layer_that_upstream_has_lost_unfetched_is_held_by_its_stated_diff_id(
     assert ours.served(copy) and not ours.served(original)
 
 
+def test_a_layers_release_names_the_hold_of_its_stated_diff_id(
+    make_cluster, hub, theirs, monkeypatch
+):
+    cluster = make_cluster(upstream=f"oci:docker.io=http://me:secret@127.0.0.1:{hub.server_port}")
+    ours = Repository(agent := RunningAgent(cluster), f"docker.io/{theirs.name}")
+    whole = theirs.push(image(part := layer()))
+    assert ours.served(whole)
+    monkeypatch.setattr(hub, "instead", lambda it: it.path.endswith(part.digest) and (404,))
+    cluster.keel("hold", part.digest, "--reason=a doubt")
+    diff_id = digest_of(gzip.decompress(part.data))
+    assert f"`keel release {diff_id}`" in cluster.keel("release", part.digest).output
+    cluster.keel("release", diff_id)
+    agent.catch_up()
+    assert ours.served(whole)
+
+
 def pulls(repository, content):
     return all(map(repository.served, reversed(content.everything)))
 

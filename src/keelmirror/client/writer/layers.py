@@ -11,10 +11,11 @@ from keelmirror.client.client import Client
 from keelmirror.client.writer import Writer
 from keelmirror.config import ClientConfig
 from keelmirror.ecosystems.generic import UBIQUITOUS
-from keelmirror.ecosystems.linked import in_any_compression, version_of
+from keelmirror.ecosystems.linked import digest_in, in_any_compression, version_of
+from keelmirror.ecosystems.targets import parse_target
 from keelmirror.errors import KeelError
 from keelmirror.wire.queries import UNPACKED, UpstreamQuery
-from keelmirror.wire.writes import MAX_REASON, Outcome, Stop, Unread
+from keelmirror.wire.writes import MAX_OPS, MAX_REASON, Outcome, Stop, Unread
 
 SECONDS = 900  # for all of a command's layers. Their own stops are saved by then
 
@@ -64,3 +65,21 @@ async def _hold_stated(writer: Writer, op: Stop, layer: Unread, outcome: Outcome
     saved = await writer.write(holds, False, partial=True)
     unread = [replace(it, held=True) if it == layer else it for it in outcome.unread_bytes]
     return replace(outcome, version=saved.version, index=saved.index, unread_bytes=unread)
+
+
+async def name_stated_holds(
+    writer: Writer, config: ClientConfig, home: Path, ops: Sequence[Stop], outcome: Outcome
+) -> Outcome:
+    """After a release. They are not ended with it, since another layer may need the same hold."""
+    places = [at for at, op in enumerate(ops) if digest_in(op.target)][:MAX_OPS]
+    holds, kept = [Stop("hold", ops[at].target, "a preview") for at in places], list[Unread]()
+    with suppress(KeelError):  # the release is saved
+        unread = (await writer.write(holds, True, partial=True)).unread_bytes if holds else []
+        for layer in (it for it in unread if it.stated):
+            async with Client(config, home, timeout=writer.timeout) as client:
+                await client.refresh(current=True)
+                stops = await client.verdicts([*map(parse_target, layer.stated)], seeks_stops=True)
+            if held := tuple(it.package for it in stops if it.state == "held"):
+                at = places[layer.position]
+                kept.append(replace(layer, position=at, stated=held, held=True))
+    return replace(outcome, unread_bytes=[*outcome.unread_bytes, *kept])

@@ -67,6 +67,11 @@ async def save_stops(
 
         outcome = await stop_other_compressions(writer, config, home, ops, saved.outcome)
         saved = saved._replace(outcome=outcome)
+    if not preview and saved.outcome.changed and ops[0].action == "release":
+        from keelmirror.client.writer.layers import name_stated_holds
+
+        outcome = await name_stated_holds(writer, config, home, ops, saved.outcome)
+        saved = saved._replace(outcome=outcome)
     return saved
 
 
