@@ -106,7 +106,7 @@ def _snapshot(path: str) -> object:
 def _run_job(
     job: Callable[[GatedRunner], int], env: dict[str, str], folder: str, locks: list[int]
 ) -> tuple[int, bool]:
-    """The exit code, and whether that is a script's own although a refusal has it too."""
+    """The exit code, and whether that is the job's own, and not a refusal by the gate."""
     from keelmirror.errors import Cause
 
     runner, own = take_runner(env, folder), 0
@@ -124,7 +124,7 @@ def _run_job(
         code = _holding(locks, runner.process, work, runner.hang_up)
     finally:
         runner.close()
-    return (own, True) if own and code == 1 else (code, False)
+    return own if own and code == 1 else code, code not in [*Cause]
 
 
 def _run_installer(

@@ -165,7 +165,7 @@ def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLock
         return report
     import pickle
 
-    from keelmirror.errors import Cause, KeelError
+    from keelmirror.errors import KeelError
 
     env |= held[-1].variables()
     undoing = [pickle.loads(it) for it in report.get("undoing", ())]
@@ -174,10 +174,9 @@ def _lay_and_complete(options: Options, env: dict[str, str], held: list[TreeLock
     except KeelError as error:
         from keelmirror.cli.report import ScriptFailure
 
-        is_refusal = error.exit_code in [*Cause] and not isinstance(error, ScriptFailure)
         for undo in undoing:
             try:
-                undo.run(is_refusal=is_refusal)
+                undo.run(has_script_failed=isinstance(error, ScriptFailure))
             except (OSError, KeelError) as fault:
                 print(f"keel: cannot put {undo.base} back as it was: {fault}", file=sys.stderr)
         raise

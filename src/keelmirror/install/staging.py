@@ -162,7 +162,9 @@ class Staging:
         if not (changes.state or all(it.job for it in changes.commands)):
             return None
         start, done = len(self._base) + 1, self._done
-        added = [it[start:] for it in done.added if not it.startswith(f"{self._folder}/")]
+        passing = {f"{self._base}/{os.path.splitext(it)[0]}{COMING}" for it in changes.markers}
+        lasting = (it for it in done.added if it not in passing)
+        added = [it[start:] for it in lasting if not it.startswith(f"{self._folder}/")]
         earlier = {
             path[start:].removesuffix(GOING) + ".dist-info" * path.endswith(GOING): saved
             for path, saved in done.earlier.items()
@@ -173,7 +175,8 @@ class Staging:
         markers, aside = [*changes.markers], ""
         if has_scripts and earlier and (aside := _set_aside([*earlier.values()], home)):
             earlier = {path: f"{aside}/{at}" for at, path in enumerate(earlier)}
-        return Undo(self._base, self._folder, added, earlier, markers, state, has_scripts, aside)
+        undo = Undo(self._base, self._folder, added, earlier, markers, state, has_scripts, aside)
+        return undo._replace(then=changes.after_undoing)
 
 
 def _set_aside(paths: list[str], home: Path) -> str:
@@ -212,18 +215,21 @@ class Undo(NamedTuple):
     state: tuple[Callable[[], object], object] | None  # as `TreeChanges` has it, and its value
     has_scripts: bool
     aside: str = ""
+    then: Callable[[], None] | None = None
 
-    def run(self, *, is_refusal: bool) -> None:
+    def run(self, *, has_script_failed: bool) -> None:
         """A tree whose script has only failed stays, as under its installer."""
         is_ours = not self.state or self.state[0]() == self.state[1]
         needed = *self.earlier.values(), *[self.folder] * bool(self.aside)
         is_whole = all(map(os.path.lexists, needed))  # or another install has run
-        if is_ours and is_whole and (is_refusal or not self.has_scripts):
+        if is_ours and is_whole and not (has_script_failed and self.has_scripts):
             os.makedirs(tree := f"{self.folder}/undo/tree")
             staged = Renames(tree)
             for path, saved in sorted(self.earlier.items()):
                 staged.merge(saved, f"{tree}/{path}")
             _swap(self.base, f"{self.folder}/undo", self.added, self.markers)
+            if self.then:
+                self.then()
 
     def forget(self) -> None:
         for folder in filter(None, (self.folder, self.aside)):

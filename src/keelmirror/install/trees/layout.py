@@ -274,6 +274,7 @@ class TreeChanges(NamedTuple):
     built: Sequence[str] = ()  # the packages of `lay_built`, as the summary names them
     # It changes if an installer changes the tree, after which the commit cannot be taken back.
     state: Callable[[], object] | None = None
+    after_undoing: Callable[[], None] | None = None  # pickled, like `after_commands`
     environments: Mapping[str, Sequence[str]] = {}  # as a command's, if it has none
 
 

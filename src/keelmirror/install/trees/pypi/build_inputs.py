@@ -25,13 +25,17 @@ class BuildInputs:
         installed = environment.installed.values() if self._known else ()
         keys = {it.name: _key(it) for it in installed}
         self.by_name = {name: self._known[it] for name, it in keys.items() if it in self._known}
+        self._at_first = {keys[name]: it for name, it in self.by_name.items()}
 
     def note(self, requirements: Mapping[str, Sequence[Target]], unsure: Collection[str]) -> None:
-        """Of the builds that have just been installed, by name."""
+        """Of the builds that have just been installed, by name.
+
+        Those that they have replaced stay known, since the install may yet be undone.
+        """
         from keelmirror.install.served import available_to
 
         others = available_to(self._home, self._began) if unsure else []
-        known, self._known = self._known, {}
+        known, self._known = self._known, dict(self._at_first)
         for it in self._environment.distributions():
             if it.name in requirements or it.name in unsure:
                 inputs = {*requirements.get(it.name, ()), *(others if it.name in unsure else ())}

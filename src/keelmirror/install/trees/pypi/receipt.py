@@ -3,8 +3,9 @@
 import os
 import time
 import zlib
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from hashlib import sha256
 
 import msgspec
@@ -89,6 +90,15 @@ class Receipt:
             self._packages |= {it.name: (origins[it.name], stamps[it]) for it in stamps}
             save_receipt(self._request, self._environment.root, self._packages)
         self._saved_ns = time.time_ns()
+
+    def restoring(self, going: Collection[str]) -> Callable[[], None]:
+        """Before the commit: what to do if these are put back, which changes their stamps."""
+        origins = {name: it for name in going if (it := self.origin(name))}
+        return partial(self._restore, origins, origins.keys() & self._lasting.built.keys())
+
+    def _restore(self, origins: Mapping[str, Origin], built: Collection[str]) -> None:
+        self.save(origins)
+        self.keep_built([it for it in built if not origins[it].filename.endswith(".whl")])
 
     def _overwritten_by(self, built: Collection[str]) -> list[str]:
         """Those of which no file has changed since, but for what the installer's packages have."""

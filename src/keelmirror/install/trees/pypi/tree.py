@@ -352,6 +352,7 @@ class PythonLayout(Layout):
             after_commands=noting if commands else None,
             warnings=warnings,
             state=partial(_records_in, self.root),
+            after_undoing=self.receipt.restoring(going),
             environments={} if commands else {str(self.root): verified},
             committing=partial(
                 self._committing, old_files, [it[0] for it in self._skeleton.result()]
