@@ -1,6 +1,5 @@
 # restore-refused-where-backup-fits
 
-A restore and the repair of missing blobs keep the reserve that is meant to stop new files.
-0.6.0 did not have it. The test shows the restore.
+[Narrowed](../bugs/restore-refused-where-backup-fits.md): restores and backups may use the share of a disk that uploads leave for revocations. A running replica still keeps it, also when it copies files that the catalog already lists.
 
-The tester [who found it](../bugs/restore-refused-where-backup-fits.md) proposed to let copies of listed files go down to a small floor. That was not tried.
+Letting those copies go down to a small floor was not tried.

@@ -1,18 +1,17 @@
 """What is left of bugs of the cluster, images and installs that were only narrowed."""
 
-from shutil import disk_usage
+import time
 
 import pytest
 
 from tests.cluster.test_restores import A, M, on_replica
 from tests.containers.test_derived import COPY, built, publish
 from tests.containers.test_runtimes import node, pulled, site
-from tests.faults.test_disks import move_to
 from tests.install.test_build_hooks import it, running, upstream
 from tests.installers.conftest import trial
 from tests.installers.test_pdm import installed, pdm
 from tests.support import authority
-from tests.support.cluster import eventually, run
+from tests.support.cluster import eventually
 from tests.support.faults import SmallDisk
 from tests.support.known_bugs import expect_fixed
 from tests.support.operating import admin
@@ -87,24 +86,20 @@ def test_pdm_exits_3_for_a_revoked_package_in_its_lockfile(pdm):
 
 @pytest.mark.known_bug("restore-refused-where-backup-fits")
 @pytest.mark.mounts
-def test_a_backup_is_restored_to_the_nearly_full_disk_that_it_came_from(
-    make_cluster, request, tmp_path
-):
-    cluster = make_cluster(mirrors=1)
-    cluster.wipe(M)
-    cluster.cut_power(A)
-    disk = move_to(cluster, A, lambda folder: SmallDisk(folder, 300))
-    request.addfinalizer(disk.close)
-    authority.publish(cluster, [authority.upload(f"big{at}", size=3 << 19) for at in range(40)])
-    on_replica(cluster, "backup", backup := tmp_path / "backup", home=A)
-    cluster.kill(A)
-    (ballast := disk.path / "ballast").write_bytes(bytes(disk_usage(disk.path).free - (1 << 20)))
+def test_a_replica_that_returns_empty_copies_all_that_fits_on_its_disk(make_cluster, request):
+    cluster = make_cluster(authorities=3, mirrors=1)
+    away = cluster.names("authority")[-1]
+    files = [authority.upload(f"big{at}", size=3 << 19) for at in range(40)]
+    version = authority.publish(cluster, files).version
+    cluster.wipe(away)
+    request.addfinalizer((disk := SmallDisk(cluster.data(away), 300)).close)
+    (disk.path / "ballast").write_bytes(bytes(222 << 20))  # which leaves 78 MiB for 60
+    cluster.prefixes[away] = disk.prefix
+    cluster.start(away, wait=False)
+    end = time.monotonic() + 30
 
-    def restore(code):
-        run(["find", f"{disk.path}/", "-mindepth", 1, "!", "-name", ballast.name, "-delete"])
-        return on_replica(cluster, "restore", backup, "--without", M, home=A, code=code)
+    def is_whole():
+        return authority.status(cluster, away).get("whole", 0) >= version
 
-    said = restore(None)
-    ballast.unlink()
-    restore(0)
-    expect_fixed(not said.returncode, said.output)
+    eventually(lambda: is_whole() or time.monotonic() > end)
+    expect_fixed(is_whole(), authority.status(cluster, away))
