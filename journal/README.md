@@ -339,6 +339,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [promises-after-the-main-job](promises-after-the-main-job.md): The promises, checked after the work on speed.
 - [promises-after-scale-and-reach](promises-after-scale-and-reach.md): The promises, checked after deleting and install reports.
 - [promises-before-0.6.0](promises-before-0.6.0.md): The promises, checked before the release, with deleting, rights and the policy.
+- [finds-before-0.6.1](finds-before-0.6.1.md): What independent testers found in 0.6.0 and in its fixes, and the checks that changed.
 - [outside-checks-in-0.6](outside-checks-in-0.6.md): Earlier bugs' checks, run on 0.6's code.
 - [a-trial-of-the-operators-features](a-trial-of-the-operators-features.md): An independent trial of the operators' features.
 - [a-trial-of-restricted-names](a-trial-of-restricted-names.md): An independent trial of restricted names, and of an incident.

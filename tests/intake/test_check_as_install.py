@@ -13,6 +13,7 @@ import pytest
 from tests.intake.test_check_origins import install
 from tests.support.packages import npm_tarball, sdist, tar_bytes, wheel
 from tests.support.python_projects import LINUX, SITE, PythonProject
+from tests.support.upstream import as_json
 
 GETS_A_SIGNAL = """
 import os, sys
@@ -392,15 +393,15 @@ def test_an_environments_index_holds_for_what_lies_deep_in_its_project(
         {f"opt/env/{SITE}/NAME-1.0.dist-info/METADATA": "", "opt/env/pip.conf": PIP_CONF},
     ],
 )
-def test_the_settings_in_an_archive_hold_for_its_packages(site, it, files, is_public):
+def test_the_settings_in_an_archive_hold_for_its_packages(site, upstream, it, files, is_public):
     url = "https://pypi.org/simple" if is_public else f"{it.serve(it.dist)}/simple"
     members = {
         path.replace("NAME", it.name): text.format(pin=f"{it.name}==1.0", url=url)
         for path, text in files.items()
     }
     (it.project / "layer.tar.gz").write_bytes(tar_bytes(members))
-    if is_public:  # an installed name that upstream's own list lacks is never sent
-        site.upstream.add_python(it.name, "1.0")
+    # Without a list of names, only the settings keep an installed one from upstream.
+    upstream.twists["/simple/"] = lambda _: as_json({"projects": []})
     it.keel("check", "layer.tar.gz", code=None if is_public else 1)
     assert any(it.name in path for path in site.upstream.hits) == is_public
 

@@ -87,7 +87,7 @@ def test_a_command_gives_up_on_silent_nodes(silent, command, tmp_path):
 
 
 def test_the_log_has_one_timeout_for_replicas_and_mirrors(silent):
-    seconds, began = 20, time.monotonic()  # starting can take seconds on a busy machine
+    seconds, began = 8, time.monotonic()
     silent(f"log --timeout {seconds}", code=1)
     assert seconds <= time.monotonic() - began < 1.5 * seconds
 
