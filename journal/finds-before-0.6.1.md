@@ -5,7 +5,12 @@ The classes are: **A**, data is lost or stopped code runs; **B**, another wrong 
 
 ## The first pass
 
-TABLE
+| Found | A | B | C | D |
+|---|---|---|---|---|
+| In 0.6.0 | 9 | 11 | 6 | 1 |
+| Of those, open | 0 | 1 | 0 | 1 |
+| In trying the fixes | 13 | 12 | 15 | 4 |
+| Of those, open or fixed in part | 3 | 2 | 3 | 1 |
 
 Three testers took 0.6.0: the record of requests under faults; Maven, Gradle, Poetry, PDM and containers; and backups, restores and upgrades. Six more then tried the fixes, for up to half an hour each.
 More than half of what those six found had come with the fixes. Most of that was in new machinery: the undoing of an install, notes of downloads in an outage, the check for room, the readers of ranges and licences, and merging settings one by one.
