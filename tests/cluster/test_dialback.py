@@ -43,9 +43,15 @@ def test_one_of_three_that_is_cut_off_as_a_move_begins_shows_no_whole_token(make
     eventually(lambda: not cluster.status()["warnings"])
     old, late = sorted(set(cluster.names("authority")) - {cluster.leader()})
     url = cluster.url(old)
+
+    def cut_off():
+        """A pause alone leaves its links open, and the move would wait for it in their buffers."""
+        cluster.pause(late)
+        cluster.restart(*set(cluster.names("authority")) - {late})
+
     with operating(cluster.folder, None, 120) as operator:
         check = operator._check_expendable
-        operator._check_expendable = lambda node: (check(node), cluster.pause(late))
+        operator._check_expendable = lambda node: (check(node), cut_off())
         operator.replace_replica(old, cluster.spare_url())
     cluster.kill(*(others := set(cluster.names()) - {late}))
     with stranger_at(url, {INTRODUCE: b"taken"}) as shown:
