@@ -7,3 +7,4 @@
   The like test with five replicas also leaves the links open. It passed 144 of 144 repeats, and is unchanged.
 - **Test:** tests/cluster/test_dialback.py::test_one_of_three_that_is_cut_off_as_a_move_begins_shows_no_whole_token
 - **Cost:** None.
+- **Attempt to break it:** An independent reviewer read the change and the failed run's logs, and found the old test wrong and the new one as strict.
